@@ -114,11 +114,11 @@ fn was_written_by((row, _): &Stored<'_>, index: Index) -> bool {
 }
 
 /// Each member's [backfill](crate::backfill) adds the hashes in its own time.
-fn are_same((one, check): &Stored<'_>, (other, other_check): &Stored<'_>) -> bool {
+pub(crate) fn are_same((one, check): &Stored<'_>, (other, other_check): &Stored<'_>) -> bool {
     (one.meta, one.value) == (other.meta, other.value)
         && (check == other_check || [check, other_check].contains(&&NO_CHECK))
 }
 
-fn describe(row: Option<&Stored<'_>>) -> String {
+pub(crate) fn describe(row: Option<&Stored<'_>>) -> String {
     row.map_or("nothing".to_owned(), |(row, _)| format!("revision {}", row.meta.mod_revision))
 }

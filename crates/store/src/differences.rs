@@ -31,6 +31,9 @@ pub fn list_of_differences(root: &Path) -> Option<PathBuf> {
     Some(root.join(FILE)).filter(|file| file.exists())
 }
 
+/// The first and the last key of some records, and how they differ.
+pub(crate) type Described = ([Vec<u8>; 2], String);
+
 #[derive(Default)]
 pub(crate) struct Differences {
     path: PathBuf,
@@ -108,7 +111,7 @@ impl Differences {
         self.extend(ranges.iter().map(|it| (it.clone(), format!("{}{ADOPTED}", name_of(&it[0])))))
     }
 
-    fn extend(&self, new: impl Iterator<Item = ([Vec<u8>; 2], String)>) -> Result<(), StoreError> {
+    pub fn extend(&self, new: impl Iterator<Item = Described>) -> Result<(), StoreError> {
         let mut is_saved = self.is_saved.lock();
         let mut ranges = self.ranges.write();
         for ([first, last], description) in new {
@@ -165,7 +168,7 @@ fn parse(line: &str) -> Option<(Vec<u8>, Vec<u8>, String)> {
     (first <= last).then(|| (first, last, description.to_owned()))
 }
 
-fn name_of(record_key: &[u8]) -> String {
+pub(crate) fn name_of(record_key: &[u8]) -> String {
     match split_row_key(record_key) {
         Some((Table::Keys, key)) => format!("key \"{}\"", key.escape_ascii()),
         Some((table, key)) => format!("row \"{}\" of {table:?}", key.escape_ascii()),

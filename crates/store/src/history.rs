@@ -80,6 +80,12 @@ impl Found<'_> {
     }
 }
 
+/// The floor in a [record](Retention::take_record), if the database with this `source` has written that.
+pub(crate) fn floor_in(record: &[u8], source: u64) -> Option<Index> {
+    let found = Found { source, record, applied: Index(0), collected: Index(0) };
+    found.own_record().map(|(floor, _)| floor)
+}
+
 impl Retention {
     pub fn new(found: Found<'_>, window: Duration, now: Instant) -> Self {
         let own = found.own_record().filter(|_| !window.is_zero());

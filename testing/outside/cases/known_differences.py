@@ -187,3 +187,21 @@ def restore_after_an_alarm(rig: Rig) -> str:
     upgrade(nodes, nodes)
     control(rig.attempt("backup", "--local", "--endpoints", nodes[0].address, rig.root / "sound"), "no backup")
     return restore_in_place(rig, nodes, rig.root / "sound", lost[0])
+
+
+@case("return-from-a-wrong-donor")
+def return_from_a_wrong_donor(rig: Rig) -> str:
+    """The first node to be upgraded falls behind the log. Its donor has missed sales, which no comparison has found.
+    It must serve again, and call none of them free. Disarmed, version 0.1 does no damage, and there must be no alarm."""
+    nodes, _, _, lost = damaged_by_the_release(rig, 1)
+    leader, away, donor = nodes
+    away.stop(signal.SIGTERM)
+    outrun([leader, donor])
+    away.start()
+    require(until(away.serves, 60), away.says)
+    control(f"fetching the state from {donor.name}" in away.log.read_text(), "it had another donor")
+    is_kept = (away.dir / "state/aside").exists()
+    require(is_kept == bool(differing_rows(away)) == rig.armed, f"{differing_rows(away)} rows differ. The old state is kept: {is_kept}")
+    answered = [key for key in lost[::20] if away.etcd.get(key)]
+    require(not (rig.armed and answered), f"it answers for {len(answered)} of the lost sales")
+    return f"it serves, and {differing_rows(away)} rows differ"

@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_formats::ClusterVersion;
 use tidemark_log::{Cut, Entry, Index, Position, Reader};
 use tidemark_replica::DiskId;
 use tidemark_scheduler::{Class, Scheduler};
@@ -188,7 +189,11 @@ impl CatchUp {
     pub fn fetch(&self, donors: Vec<DiskId>, at_least: Index) {
         let (events, expected) = (self.events.clone(), self.events.clone());
         let expect = move |index| expected.post(CatchUpEvent::Expected(index));
-        let fetched = self.transfer.clone().fetch(donors, at_least, expect);
+        // While a member may run version 0.1, it can lose rows after any comparison.
+        let store = &self.state_server.store;
+        let has_donor_all_rows = store.cluster_version() >= ClusterVersion::SECOND
+            && self.passes.lock().ended_at(store.source(), donors[0]).is_some();
+        let fetched = self.transfer.clone().fetch(donors, at_least, has_donor_all_rows, expect);
         self.runtime.spawn(async move {
             let fetched =
                 fetched.await.inspect_err(|error| tracing::warn!("cannot fetch the state {error}"));

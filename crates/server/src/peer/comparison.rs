@@ -227,10 +227,10 @@ impl Comparison {
     }
 }
 
-/// Fails if a member that answers promptly knows of differing rows.
+/// Fails if a member that answers promptly knows of differing rows. Otherwise returns those that have answered.
 ///
 /// A has found that C lacks sales, and so gives its state to nobody. If B then asked C, it would lose them too.
-pub(super) async fn check_no_member_objects(handshake: &Handshake) -> std::io::Result<()> {
+pub(super) async fn check_no_member_objects(handshake: &Handshake) -> std::io::Result<Vec<Link>> {
     let members = handshake.roster.borrow().value_partners(handshake.disk).unwrap_or_default();
     let request = &framed(&StateRequest::Page(BEYOND_ALL.into()).encode());
     let ask = async |member| {
@@ -239,10 +239,12 @@ pub(super) async fn check_no_member_objects(handshake: &Handshake) -> std::io::R
             Ok(Ok((StateReply::Declined(why), _))) if why.contains(Store::ROWS_DIFFER) => {
                 Err(std::io::Error::other(format!("from anybody: {} says that {why}", link.name)))
             }
-            _ => Ok(()),
+            Ok(Ok((StateReply::Page(_), _))) => Ok(Some(link)),
+            _ => Ok(None),
         }
     };
-    futures_util::future::try_join_all(members.into_iter().map(ask)).await.map(drop)
+    let answered = futures_util::future::try_join_all(members.into_iter().map(ask)).await?;
+    Ok(answered.into_iter().flatten().collect())
 }
 
 /// Why a node waits after that has failed.

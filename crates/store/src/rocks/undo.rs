@@ -18,6 +18,11 @@ use super::view::{self, Purpose, RecordView};
 use crate::error::StoreError;
 use crate::varint;
 
+/// Where the undo records of `key` are for the entries after `index`.
+pub(crate) fn keys_of_records_after(key: &[u8], index: Index) -> std::ops::Range<Vec<u8>> {
+    record_key(key, index + 1)..record_key(key, Index(u64::MAX))
+}
+
 /// A cursor over the undo records of one span.
 pub(crate) struct Cursor<'a> {
     rocks: &'a Rocks,

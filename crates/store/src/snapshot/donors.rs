@@ -44,6 +44,11 @@ pub trait Donors: Sync {
         1
     }
 
+    /// How many members can be asked for pages, to check the first donor's rows. Their numbers follow the donors'.
+    fn witness_count(&self) -> usize {
+        0
+    }
+
     /// Puts a request to the donor with this number, and waits for its reply. An error ends a fetch
     /// from that donor, so this should outlast a broken connection.
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String>;

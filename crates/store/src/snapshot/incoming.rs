@@ -30,6 +30,7 @@ use super::setbacks::Setbacks;
 use crate::checksum::{FileInfo, digest};
 use crate::database::DatabaseFactory;
 use crate::deleter::FileDeleter;
+use crate::differences::Described;
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError};
@@ -72,6 +73,8 @@ pub struct Incoming {
 pub struct StagedCheckpoint {
     pub(crate) files: PathBuf,
     pub(crate) listing: Listing,
+    /// The rows of the old state that it has [dropped](super::dropped).
+    pub(crate) dropped: Vec<Described>,
     _claim: Arc<Claim>,
 }
 
@@ -149,7 +152,12 @@ impl StateReceiver {
                 self.deleter.delete(&self.directory.incoming().join(FILES))?;
             }
         }
-        Ok(StagedCheckpoint { files: place.database, listing: outcome?, _claim: place.claim })
+        Ok(StagedCheckpoint {
+            files: place.database,
+            listing: outcome?,
+            dropped: Vec::new(),
+            _claim: place.claim,
+        })
     }
 
     /// Starts to copy the files of `listing`, keeping those that are already here.
@@ -202,7 +210,7 @@ impl StateReceiver {
         if checked.as_ref().is_err_and(StoreError::is_damage) {
             self.deleter.delete(&path)?;
         }
-        checked.map(|()| StagedCheckpoint { files, listing, _claim: claim })
+        checked.map(|()| StagedCheckpoint { files, listing, dropped: Vec::new(), _claim: claim })
     }
 
     fn claim(&self) -> Result<Arc<Claim>, StoreError> {

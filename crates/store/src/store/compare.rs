@@ -6,8 +6,12 @@ use std::sync::Arc;
 use super::Store;
 use crate::StateRequest;
 use crate::compare::{Compared, Found, compare};
-use crate::error::StoreError;
+use crate::database::open_rows;
+use crate::error::{At, StoreError};
+use crate::format::format_like;
 use crate::page::Page;
+use crate::rocks::link_snapshot;
+use crate::snapshot::{Donors, Search, StagedCheckpoint};
 use crate::view::StoreView;
 
 /// The most that a number takes in a request.
@@ -35,6 +39,47 @@ impl Store {
             self.factory.differences.add(member, found)?;
         }
         compared
+    }
+
+    /// Sets this state aside if it has rows that `staged` has wrongly dropped. The installation lists them as differing.
+    ///
+    /// Only C has a sale, which A has lost. C returns from A. If it just took A's state, the slot would be sold again.
+    pub(super) fn keep_dropped_rows(
+        &self,
+        staged: &mut StagedCheckpoint,
+        donors: &dyn Donors,
+    ) -> Result<(), StoreError> {
+        let (old, config) = (self.view(), &self.factory.context.config);
+        let (database, applied) = (old.database(), old.progress().position.index);
+        let is_earlier = (1..staged.progress().position.index.0).contains(&applied.0);
+        if !is_earlier || database.rocks.check().is_err() {
+            return Ok(());
+        }
+        let fetched = open_rows(&staged.files, config, &self.factory.cache)?;
+        staged.dropped =
+            Search::new(&old, (&fetched, &staged.listing), donors, &config.scheduler).run()?;
+        if staged.dropped.is_empty() {
+            return Ok(());
+        }
+        let links = self.directory.new_database();
+        self.directory.throw_away(&links)?;
+        database.rocks.flush_and_wait()?;
+        for file in link_snapshot(database.path(), &links)? {
+            let path = links.join(file.name);
+            std::fs::File::open(&path).and_then(|file| file.sync_all()).at(&path)?;
+        }
+        database.blobs.link_into(&links)?;
+        let aside = self.directory.move_aside(&links, format_like(self.directory.root()))?;
+        tracing::error!(
+            "the donor lacks rows that this node has, so its old state is kept in {}",
+            aside.display()
+        );
+        Ok(())
+    }
+
+    /// The cluster version of the last membership that was applied.
+    pub fn cluster_version(&self) -> tidemark_formats::ClusterVersion {
+        self.view.read().database().cluster_version()
     }
 
     /// How many rows, or ranges of them, are known to differ from another member's. This never waits for the disk.

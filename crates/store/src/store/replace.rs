@@ -44,7 +44,17 @@ impl Store {
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
         let rows = Some(&database.rocks).filter(|it| damaged.is_none() && it.check().is_ok());
         let held = Held { values: Some(damaged.as_ref().unwrap_or(live)), rows, backup: None };
-        snapshot::fetch(&self.receiver, (donors, Fetcher::Node(self)), plan, held, &self.factory)
+        let mut staged = snapshot::fetch(
+            &self.receiver,
+            (donors, Fetcher::Node(self)),
+            plan,
+            held,
+            &self.factory,
+        )?;
+        if !plan.has_donor_all_rows {
+            self.keep_dropped_rows(&mut staged, donors)?;
+        }
+        Ok(staged)
     }
 
     /// Whether the live database has failed because its files are damaged.
@@ -224,6 +234,7 @@ impl Store {
         let _writer = self.writer.lock();
         let is_accepted = self.may_be_replaced_by(&staged) && self.check_rows_agree().is_ok();
         if is_accepted {
+            self.factory.differences.extend(staged.dropped.iter().cloned())?;
             raise_format_file(self.directory.root(), staged.listing.cluster_version)?;
             self.replace(self.directory.commit(&staged.files))?;
             self.delete_damaged_if_replaced()?;

@@ -9,7 +9,7 @@ use super::{History, open, remove_hashes_from_rows};
 use crate::rocks::layout::{Batch, row_key};
 use crate::{Compared, FIRST_ROW, FetchPlan, Store};
 
-fn key(number: usize) -> Vec<u8> {
+pub(super) fn key(number: usize) -> Vec<u8> {
     format!("slot{number:05}").into_bytes()
 }
 
@@ -27,7 +27,7 @@ fn pair(count: usize, value_len: usize) -> ([TempDir; 2], [Store; 2], Serial) {
     (dirs, stores, serial)
 }
 
-fn tamper(store: &Store, change: impl FnOnce(&mut Batch)) {
+pub(super) fn tamper(store: &Store, change: impl FnOnce(&mut Batch)) {
     let mut batch = Batch::default();
     change(&mut batch);
     store.view().database().rocks.write(&batch, store.progress().position.index).unwrap();
@@ -35,7 +35,7 @@ fn tamper(store: &Store, change: impl FnOnce(&mut Batch)) {
     store.snapshot_and_wait().unwrap();
 }
 
-fn lose(store: &Store, numbers: impl Iterator<Item = usize>) {
+pub(super) fn lose(store: &Store, numbers: impl Iterator<Item = usize>) {
     tamper(store, |batch| {
         numbers.for_each(|it| batch.remove_record(&row_key(Table::Keys, &key(it))));
     });
@@ -51,7 +51,7 @@ fn pass(ours: &Store, theirs: &Store) {
     }
 }
 
-fn refused(store: &Store, count: usize) -> Vec<usize> {
+pub(super) fn refused(store: &Store, count: usize) -> Vec<usize> {
     let read = |it| store.view().scan(Table::Keys, Span::Key(&key(it)), &mut |_| Ok(()));
     (0..count).filter(|it| read(*it) == Err(Refusal::RowsDiffer)).collect()
 }
@@ -190,22 +190,6 @@ fn many_differences_are_joined_and_none_is_dropped() {
     pass(&sound, &wrong);
     assert_eq!(refused(&sound, 3000), (100..2900).collect::<Vec<_>>());
     assert!(sound.differing_rows() < 500);
-}
-
-/// This is a known issue. A row that the donor lacks looks like one that was deleted during the absence.
-#[test]
-#[should_panic = "the last copy is gone"]
-fn a_return_keeps_a_row_that_its_donor_has_lost() {
-    let (_dirs, [sound, wrong], mut serial) = pair(10, 8);
-    lose(&wrong, 3..4);
-    serial.run(&put(key(0), "later")).unwrap();
-    wrong.apply(&serial.log[10..]).unwrap();
-    if let Ok(staged) =
-        sound.fetch(&wrong, FetchPlan { at_least: Index(11), ..FetchPlan::default() })
-    {
-        sound.install(staged).unwrap();
-    }
-    assert_eq!(super::records_of(&sound, FIRST_ROW[0]).len(), 10, "the last copy is gone");
 }
 
 #[test]

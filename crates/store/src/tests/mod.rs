@@ -9,6 +9,7 @@ mod compare;
 mod corruption;
 mod costs;
 mod counts;
+mod dropped;
 mod full_disk;
 mod growth;
 mod history;
