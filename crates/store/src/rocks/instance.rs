@@ -12,7 +12,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use super::counted::CountedView;
-use super::counts::{Counts, Tally, split_step};
+use super::counts::{Counts, Tally, recount, split_step};
 use super::events::{Listener, Signals};
 use super::files::{check_tables, snapshot_progress};
 use super::handover::Handover;
@@ -48,6 +48,8 @@ pub(crate) struct Rocks {
     /// Says whether a flush is to write the list that past counts need.
     is_list_wanted: Box<dyn Fn() -> bool + Send + Sync>,
     is_split_due: AtomicBool,
+    /// The key at which a recount of all buckets goes on.
+    recount_from: Mutex<Option<Arc<[u8]>>>,
     before_flush: BeforeFlush,
     label: Label,
     /// It is set after each flush, and cleared when the new snapshot's position is read.
@@ -86,6 +88,7 @@ impl Rocks {
             is_split_due: false.into(),
             before_flush,
             label,
+            recount_from: Mutex::default(),
             has_new_snapshot: false.into(),
             last_flush_time: Mutex::default(),
         })
@@ -113,7 +116,8 @@ impl Rocks {
     }
 
     fn noting_splits(&self, counts: Counts) -> Arc<Counts> {
-        self.is_split_due.store(counts.next_to_split().is_some(), Ordering::Relaxed);
+        let is_due = counts.next_to_split().is_some() || self.recount_from.lock().is_some();
+        self.is_split_due.store(is_due, Ordering::Relaxed);
         Arc::new(counts)
     }
 
@@ -122,19 +126,49 @@ impl Rocks {
         self.is_split_due.load(Ordering::Relaxed)
     }
 
-    /// Takes one step towards buckets of a known and small size. Returns how many bytes it has read.
+    /// Has [`Self::split_buckets`] count every bucket again, unless it is doing so.
+    pub fn request_recount(&self) {
+        self.recount_from.lock().get_or_insert_default();
+        self.is_split_due.store(true, Ordering::Relaxed);
+    }
+
+    /// Takes one step towards buckets of a known, right and small size. Returns how many bytes it has read.
     pub fn split_buckets(&self) -> Result<usize, StoreError> {
         // The step would be lost if a flush replaced the counts meanwhile.
-        let _no_flush = self.flushing.lock();
+        let no_flush = self.flushing.lock();
         let CountedView { records, counts } = self.counted_view();
         // A bucket that cannot be read is tried again only after the next flush.
         self.is_split_due.store(false, Ordering::Relaxed);
-        let due = counts.and_then(|counts| Some((counts.next_to_split()?, counts)));
-        let Some((place, counts)) = due else { return Ok(0) };
+        let Some(counts) = counts else { return Ok(0) };
+        let Some(place) = counts.next_to_split() else {
+            drop(no_flush);
+            return self.recount_bucket(&records, &counts);
+        };
         let (counts, bytes) = split_step(&records.tables_alone(), &counts, place)?;
         let counts = self.noting_splits(counts);
         self.layers.lock().counts = Some(counts);
         Ok(bytes)
+    }
+
+    /// It reads all tables in time, and so holds up no flush. A correction that one overtakes is made again.
+    fn recount_bucket(
+        &self,
+        records: &RecordView,
+        counts: &Arc<Counts>,
+    ) -> Result<usize, StoreError> {
+        let Some(key) = self.recount_from.lock().clone() else { return Ok(0) };
+        let mut found = recount(&records.tables_alone(), counts, &key)?;
+        if let Some(corrected) = found.corrected {
+            let (_no_flush, mut layers) = (self.flushing.lock(), self.layers.lock());
+            if layers.counts.as_ref().is_some_and(|now| Arc::ptr_eq(now, counts)) {
+                layers.counts = Some(Arc::new(corrected));
+            } else {
+                found.next = Some(key);
+            }
+        }
+        *self.recount_from.lock() = found.next;
+        self.is_split_due.store(true, Ordering::Relaxed);
+        Ok(found.read_bytes)
     }
 
     pub fn counted_view(&self) -> CountedView {

@@ -149,6 +149,7 @@ impl Store {
 impl Store {
     /// Checks the MANIFEST, and begins a pass over the other files.
     pub fn scrub(&self) -> Result<Scrub, StoreError> {
+        self.database().rocks.request_recount();
         Scrub::of_all_files(&self.database())
     }
 

@@ -165,3 +165,54 @@ fn the_lists_go_once_the_floor_has_passed_them() {
     database.sweep_undo_records().unwrap();
     assert!(super::records_of(&store, LIST).is_empty());
 }
+
+/// A state that had missed a put, and has since applied another of the same key.
+fn with_a_healed_row(path: &std::path::Path) -> Store {
+    let (mut model, store) = (Serial::default(), open(path));
+    for key in ["missed", "other", "missed"] {
+        model.run(&put(key, "")).unwrap();
+    }
+    model.log[0].payload.clear();
+    catch_up(&store, &model);
+    store.snapshot_and_wait().unwrap();
+    store
+}
+
+#[test]
+fn a_pass_of_the_scrub_corrects_a_wrong_count() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = with_a_healed_row(dir.path());
+    store.scrub().unwrap();
+    split_all_buckets(&store);
+    assert_eq!(store.view().count(Span::From(b"")), Ok(Some(2)));
+}
+
+#[test]
+fn the_counts_of_version_0_1_are_not_believed() {
+    use crate::rocks::layout::{Batch, COUNTS_KEY, PROGRESS_KEY};
+    let dir = tempfile::tempdir().unwrap();
+    let store = with_a_healed_row(dir.path());
+    let (view, mut batch) = (store.view(), Batch::default());
+    let progress = view.records().get(PROGRESS_KEY).unwrap().unwrap().to_vec();
+    let with_one_key = [&[0, progress.len() as u8], &progress[..], &[0, 0, 0, 2]].concat();
+    batch.record(COUNTS_KEY, &with_one_key);
+    batch.progress(view.progress());
+    view.database().rocks.forget_counts();
+    view.database().rocks.write(&batch, Index(3)).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop((view, store));
+
+    let store = open(dir.path());
+    assert_eq!(store.view().count(Span::From(b"")), Ok(None));
+    split_all_buckets(&store);
+    assert_eq!(store.view().count(Span::From(b"")), Ok(Some(2)));
+}
+
+/// A known issue. Applying reads no row, and so does not notice that the key is new here.
+#[test]
+#[should_panic = "the count is wrong"]
+fn a_count_is_right_as_soon_as_a_missed_row_is_overwritten() {
+    let dir = tempfile::tempdir().unwrap();
+    let count = with_a_healed_row(dir.path()).view().count(Span::From(b"")).unwrap();
+    assert!(count.is_none_or(|count| count == 2), "the count is wrong");
+}

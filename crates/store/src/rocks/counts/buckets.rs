@@ -4,7 +4,7 @@
 //! So neither the scan of one bucket nor the record of them all grows with more than the root of the state.
 //!
 //! ```text
-//! record = progress_len progress listed_after (shared suffix_len suffix count_plus_one)*
+//! record = progress_len progress mark listed_after (shared suffix_len suffix count_plus_one)*
 //! ```
 //!
 //! A bucket's first key begins with `shared` bytes of the one before it. A count that is not known is 0.
@@ -19,6 +19,11 @@ use crate::varint::{self, numbers};
 
 /// No bucket is cut smaller than this.
 const BUCKET_KEYS_MIN: u64 = if cfg!(test) { 16 } else { 512 };
+
+/// Ends the progress in a record, so that version 0.1 and later ones each count again after the other.
+///
+/// A node of version 0.1 has missed a sale, and then applies an update of it. It has one key more than it has counted.
+const MARK: &[u8] = b"!";
 
 /// The keys from `first` on, and before the next bucket's first.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,7 +106,7 @@ impl Counts {
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let (mut record, mut before) = (Vec::new(), &[][..]);
-        put_key(&self.progress, &[], &mut record);
+        put_key(&[&self.progress, MARK].concat(), &[], &mut record);
         varint::put(&mut record, &[self.listed_after.0]);
         for Bucket { first, count } in &self.buckets {
             put_key(first, before, &mut record);
@@ -114,6 +119,7 @@ impl Counts {
     fn decode(mut record: &[u8]) -> Option<Self> {
         let (mut progress, mut first, mut buckets) = (Vec::new(), Vec::new(), Vec::new());
         take_key(&mut record, &mut progress)?;
+        let progress = progress.strip_suffix(MARK)?.to_vec();
         let [listed_after] = numbers(&mut record)?;
         while !record.is_empty() {
             take_key(&mut record, &mut first)?;

@@ -11,6 +11,7 @@
 //! Each flush [brings the buckets up to date](tally) and writes its list, in the same table as its rows. So applying
 //! still reads nothing, and the counts hold through a crash, a start and a transfer. Buckets that have grown too large
 //! are [split](split) in the background, and so is the one of unknown size with which an older state begins.
+//! Each pass of the scrub has all buckets counted again.
 
 mod buckets;
 mod lists;
@@ -21,5 +22,5 @@ mod tally;
 pub(crate) use self::buckets::Counts;
 pub(super) use self::lists::list_index_of;
 pub(super) use self::query::count;
-pub(super) use self::split::split_step;
+pub(super) use self::split::{recount, split_step};
 pub(super) use self::tally::Tally;
