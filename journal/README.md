@@ -179,11 +179,10 @@ the next number.
 | 265 | [A recovery reprieves leases](decisions/265-a-recovery-reprieves-leases.md) | Undone: it gave a lock two holders. |
 | 270 | [A large lease hides its keys](decisions/270-a-large-lease-hides-its-keys.md) | One small entry hides all its keys. |
 | 275 | [A floor for catching up](decisions/275-a-floor-for-catching-up.md) | Undone: it stopped deletes in a full cluster. |
-| 290 | [A guest writes only to win](decisions/290-a-guest-writes-only-to-win.md) | A `Campaign` that fails has no effect. One that is late and still wanted cannot be told from a newer one. |
-| 295 | [A watcher searches the sweep](decisions/295-a-watcher-searches-the-sweep.md) | The log shows whether a large lease had any of a watcher's keys. |
 | 285 | [A node takes back its own tail](decisions/285-a-node-takes-back-its-own-tail.md) | Whole or not at all, with no new rule of voting. |
 | 286 | [A recovery keeps every expiry](decisions/286-a-recovery-keeps-every-expiry.md) | One disk has two histories, which need opposite outcomes. |
 | 290 | [A guest writes only to win](decisions/290-a-guest-writes-only-to-win.md) | A `Campaign` that fails has no effect. One that is late and still wanted cannot be told from a newer one. |
+| 295 | [A watcher searches the sweep](decisions/295-a-watcher-searches-the-sweep.md) | The log shows whether a large lease had any of a watcher's keys. |
 
 ## Run logs
 
