@@ -7,6 +7,7 @@
 )]
 
 mod backup;
+mod confine;
 mod dev;
 mod endpoints;
 mod hangup;

@@ -79,6 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _lock = DirectoryLock::take(&dir)?;
     let runtime_dir = args.runtime_dir.map_or_else(|| default_runtime_dir(&dir), Ok)?;
     check_runtime_dir(&runtime_dir)?;
+    let _scratch = crate::confine::root_to_node(&dir, &runtime_dir)?;
     if args.rejoin {
         recover::rejoin(&dir, &runtime_dir, |holds| outln!("{holds}"))?;
         outln!("Its data is set aside, and it now counts as empty. Start the node as usual.");

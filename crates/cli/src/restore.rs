@@ -31,6 +31,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = config_as_owner(args.settings)?;
+    let _scratch = crate::confine::root_to_node(&config.data_dir, &config.runtime_dir)?;
     let backup = match Backup::load(&args.backup) {
         Err(StoreError::Format(unknown)) => return Err(unknown.into()),
         loaded => loaded.context("this is not a whole backup")?,

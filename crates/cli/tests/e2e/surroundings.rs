@@ -5,6 +5,7 @@ use std::os::unix::fs::{chown, lchown, symlink};
 use std::process::Stdio;
 
 use rustix::process::Signal;
+use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 
 use crate::backup::back_up;
@@ -145,4 +146,42 @@ async fn files_of_roots_in_a_users_folder_do_not_make_root_follow_that_users_lin
     lchown(&link, Some(NOBODY), Some(NOBODY)).unwrap();
     node.restore(&backup).await.unwrap_err();
     assert!(!target.exists());
+}
+
+/// The backup's listing is a pipe at first, which holds the command after it has looked for links.
+#[tokio::test]
+async fn root_follows_no_link_that_a_user_plants_while_it_restores() {
+    let Some(mut cluster) = plan_in_a_users_folder() else { return };
+    cluster.start_new("").await;
+    let [backup, target, aside] =
+        ["backup", "roots", "aside"].map(|it| cluster.dir.path().join(it));
+    back_up(&cluster, &backup).await.unwrap();
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    node.recover("--rejoin").await.unwrap();
+    let listing = backup.join("LISTING");
+    fs::rename(&listing, &aside).unwrap();
+    run(command("mkfifo", "").arg(&listing), "").await.unwrap();
+
+    let plant = async {
+        let open = async || pipe::OpenOptions::new().open_sender(&listing);
+        let mut writer = eventually("the command to open the listing", open).await;
+        let link = node.data_dir.join("RESTORING");
+        symlink(&target, &link).unwrap();
+        lchown(&link, Some(NOBODY), Some(NOBODY)).unwrap();
+        fs::rename(&aside, &listing).unwrap();
+        writer.write_all(&fs::read(&listing).unwrap()).await.unwrap();
+    };
+    let (said, ()) = tokio::join!(node.restore(&backup), plant);
+    if !has_landlock() {
+        return note_not_run("a link that is planted late: this kernel lacks Landlock");
+    }
+    assert!(!target.exists(), "{said:?}");
+    assert_says(&said.unwrap_err(), "Permission denied");
+}
+
+fn has_landlock() -> bool {
+    use landlock::{AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr};
+    let required = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+    required.handle_access(AccessFs::Refer).is_ok()
 }

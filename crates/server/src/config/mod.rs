@@ -359,7 +359,7 @@ pub fn check_runtime_dir(dir: &Path) -> Result<(), ConfigError> {
 }
 
 /// Whether this is a default runtime directory, so that those of other paths lie beside it.
-pub(crate) fn is_default_runtime_dir(data_dir: &Path, runtime_dir: &Path) -> bool {
+pub fn is_default_runtime_dir(data_dir: &Path, runtime_dir: &Path) -> bool {
     runtime_dir.ends_with(runtime_folder(data_dir))
 }
 
