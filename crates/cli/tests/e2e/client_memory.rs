@@ -104,6 +104,36 @@ async fn a_stalled_watcher_is_closed_and_nobody_else_notices() {
     waiting.await.unwrap().unwrap();
 }
 
+/// With a copy for each, this would take 30 evictions.
+#[tokio::test]
+async fn a_prompt_watcher_does_not_wait_for_paused_ones_of_the_same_event() {
+    let cluster = Cluster::start(1, SMALLEST).await;
+    let (node, mut paused, mut prompt) = (&cluster.nodes[0], Vec::new(), Vec::new());
+    for number in 0..=250 {
+        let mut connection = raw_connection(node).await;
+        paused.extend(burst(&mut connection, 1, method::WATCH, &watch_of("large", "")).await);
+        if number % 50 == 0 {
+            prompt.push(node.connect().await.watch("large", None).await.unwrap());
+        }
+    }
+    await_gauge(node, "watchers", |count| count == paused.len() + prompt.len()).await;
+    let mut value = vec![0; 1 << 20];
+    for _ in 0..2 {
+        fastrand::fill(&mut value);
+        node.connect().await.put("large", value.clone(), None).await.unwrap();
+        for watch in &mut prompt {
+            let event = async {
+                loop {
+                    if let [event] = watch.message().await.unwrap().unwrap().events() {
+                        break event.clone();
+                    }
+                }
+            };
+            assert!(within_limit("the event", event).await.kv().unwrap().value() == value);
+        }
+    }
+}
+
 #[tokio::test]
 async fn watches_beyond_the_limit_are_refused_and_take_no_room_from_calls() {
     let cluster = Cluster::start(1, SMALLEST).await;

@@ -35,6 +35,8 @@ const CALL_BYTES: usize = 3 << 10;
 const SMALL_REPLY_BYTES: usize = 512;
 /// The largest frame that a client may send, which is HTTP/2's default.
 pub(super) const FRAME_BYTES_MAX: usize = 16 << 10;
+/// Two streams' responses with the same events differ only within so many bytes: in their lengths, headers and ids.
+const OWN_PREFIX_BYTES: usize = 64;
 /// A stream has one batch being sent and one waiting, and makes no more until the client reads.
 pub(super) const BATCHES_UNSENT_MAX: usize = 2;
 
@@ -446,11 +448,16 @@ impl Replies {
     /// Queues framed messages, with the memory that was reserved for them.
     pub(super) fn send_batch(
         &mut self,
-        frames: Bytes,
+        mut frames: Bytes,
         mut reserved: Charge,
         batch_permit: BatchPermit,
     ) -> Result<(), Failure> {
         reserved.correct_to(frames.len());
+        if frames.len() > FRAME_BYTES_MAX && reserved.should_share() {
+            let own = Bytes::copy_from_slice(&frames.split_to(OWN_PREFIX_BYTES));
+            self.queue(Outgoing::new(own, reserved.another(), None))?;
+            frames = reserved.share(frames);
+        }
         self.queue(Outgoing::new(frames, reserved, Some(batch_permit)))
     }
 

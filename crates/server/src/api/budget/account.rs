@@ -6,17 +6,20 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_core::Failure;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce};
 
 use super::pool::{Pool, Pools};
+use super::sharing::SharedBatches;
 
 type PerPool<T> = [T; Pool::ALL.len()];
 
 /// What one connection holds.
 pub(in crate::api) struct Account {
     pools: Arc<Pools>,
+    shared: Arc<SharedBatches>,
     holdings: PerPool<Mutex<Holding>>,
     /// A connection has one place in each pool's line, however many of its streams wait.
     lines: PerPool<Line>,
@@ -44,9 +47,10 @@ struct Line {
 }
 
 impl Account {
-    pub(super) fn new(pools: Arc<Pools>) -> Self {
+    pub(super) fn new(pools: Arc<Pools>, shared: Arc<SharedBatches>) -> Self {
         Self {
             pools,
+            shared,
             holdings: Default::default(),
             lines: Default::default(),
             calls: 0.into(),
@@ -57,7 +61,14 @@ impl Account {
 
     /// A charge of no bytes yet.
     pub fn empty(self: &Arc<Self>, pool: Pool) -> Charge {
-        Charge { account: Arc::clone(self), pool, bytes: 0, awaits_since: None, is_call: false }
+        Charge {
+            account: Arc::clone(self),
+            pool,
+            bytes: 0,
+            shared_bytes: 0,
+            awaits_since: None,
+            is_call: false,
+        }
     }
 
     /// Takes `bytes` from a pool until the charge is dropped.
@@ -172,6 +183,8 @@ pub(in crate::api) struct Charge {
     account: Arc<Account>,
     pool: Pool,
     bytes: usize,
+    /// So many of those count for its connection alone. A shared copy holds them of the pool.
+    shared_bytes: u32,
     /// The period in which it began to await the client, if it does.
     awaits_since: Option<u32>,
     is_call: bool,
@@ -252,6 +265,20 @@ impl Charge {
         self.add_if(bytes - self.bytes, |_, _| true);
     }
 
+    /// Whether this is for a batch, and memory is so short that it is worth [sharing](Self::share).
+    pub fn should_share(&self) -> bool {
+        let usage = &self.account.pools[self.pool];
+        self.pool == Pool::Batches && usage.held_bytes() > usage.limit_bytes / 4
+    }
+
+    /// Exchanges bytes that this covers for a copy which the pool counts once, however many streams have it. The connection
+    /// still answers for all of them, both in its share and at an eviction.
+    pub fn share(&mut self, bytes: Bytes) -> Bytes {
+        assert!(self.pool == Pool::Batches && self.shared_bytes == 0 && bytes.len() <= self.bytes);
+        self.shared_bytes = bytes.len().try_into().expect("a batch is smaller than 4 GiB");
+        self.account.shared.share(bytes)
+    }
+
     /// Whether its pool holds half as much again as it should.
     pub fn is_far_overdrawn(&self) -> bool {
         let usage = &self.account.pools[self.pool];
@@ -285,7 +312,9 @@ impl Charge {
             holding.stop_awaiting(bytes, period);
         }
         drop(holding);
-        self.account.pools[self.pool].release(bytes);
+        let shared_bytes = bytes.min(self.shared_bytes as usize);
+        self.shared_bytes -= shared_bytes as u32;
+        self.account.pools[self.pool].release(bytes - shared_bytes);
         if self.pool.is_for_streams() {
             self.account.lines[self.pool as usize].changed.notify_one();
         }

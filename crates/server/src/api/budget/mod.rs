@@ -11,6 +11,7 @@
 mod account;
 mod eviction;
 mod pool;
+mod sharing;
 #[cfg(test)]
 mod tests;
 
@@ -21,10 +22,12 @@ use parking_lot::Mutex;
 pub(super) use self::account::{Account, Charge};
 pub(super) use self::pool::Pool;
 use self::pool::Pools;
+use self::sharing::SharedBatches;
 
 /// What all connections together hold.
 pub(super) struct Budget {
     pools: Arc<Pools>,
+    shared: Arc<SharedBatches>,
     accounts: Mutex<Vec<Weak<Account>>>,
 }
 
@@ -32,7 +35,8 @@ impl Budget {
     /// The budget of a node with this `--memory-limit`.
     pub(super) fn new(memory_limit_bytes: usize) -> Arc<Self> {
         let pools = Arc::new(Pools::new(memory_limit_bytes));
-        Arc::new(Self { pools, accounts: Mutex::default() })
+        let shared = SharedBatches::new(Arc::clone(&pools));
+        Arc::new(Self { pools, shared, accounts: Mutex::default() })
     }
 
     pub(super) fn limit_bytes(&self, pool: Pool) -> usize {
@@ -44,7 +48,7 @@ impl Budget {
     }
 
     pub(super) fn open_account(&self) -> Arc<Account> {
-        let account = Arc::new(Account::new(Arc::clone(&self.pools)));
+        let account = Arc::new(Account::new(Arc::clone(&self.pools), Arc::clone(&self.shared)));
         self.accounts.lock().push(Arc::downgrade(&account));
         account
     }

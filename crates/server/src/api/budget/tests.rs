@@ -206,10 +206,28 @@ fn urgent_calls_beside_a_full_pool_are_bounded_on_each_connection_and_on_all() {
     assert!(account.charge(Pool::Urgent, 1).is_err());
 }
 
+#[test]
+fn paused_watchers_of_one_event_hold_nobody_up_and_are_evicted_together() {
+    let budget = budget();
+    let event = bytes::Bytes::from(vec![7; MIB]);
+    let send = |_| {
+        let mut charge = unread(&budget, MIB);
+        (if charge.should_share() { charge.share(event.clone()) } else { event.clone() }, charge)
+    };
+    let mut held: Vec<_> = (0..500).map(send).collect();
+    assert_eq!(held[499].0, event);
+    look(&budget, 1..=2 * LOOKS_PER_PERIOD);
+    assert_eq!(held.iter().filter(|(_, charge)| !is_evicted(charge)).count(), 16);
+    held.drain(..499);
+    assert_eq!(budget.held_bytes(), MIB);
+    drop(held);
+    assert_eq!(budget.held_bytes(), 0);
+}
+
 /// See KNOWN-ISSUES.md.
 #[test]
 #[should_panic(expected = "it waits for a further eviction")]
-fn a_watcher_waits_for_one_eviction_however_many_of_the_same_event_are_paused() {
+fn a_watcher_waits_for_one_eviction_however_many_of_other_events_are_paused() {
     let budget = budget();
     let mut held: Vec<_> = (0..64).map(|_| unread(&budget, MIB)).collect();
     let accounts: Vec<_> = (0..100).map(|_| budget.open_account()).collect();
