@@ -113,11 +113,12 @@ def others_lease(rig: Rig) -> str:
     return "the mirror goes on"
 
 
-@case("json-line-of-a-large-lease-is-split")
-def json_line(rig: Rig) -> str:
+@case("json-line-of-a-large-lease-is-split", memory="2GiB")
+@case("json-line-outgrows-its-memory", memory="256MiB")
+def json_line(rig: Rig, memory: str) -> str:
     """One prompt JSON watcher asks for `prev_kv`, and a lease of 8,000 values of 1 KB is revoked (disarmed: 4,000). As in etcd, each chunk
     must be whole JSON, or the watches of Python's etcd3gw fall silent for good."""
-    [n] = rig.cluster(1)
+    [n] = rig.cluster(1, memory_limit=memory)
     keys = [f"h/{i:07}" for i in range(8000 if rig.armed else 4000)]
     hold(n, keys, 600, "v" * 1000, 1000)
     key, end = (base64.b64encode(it).decode() for it in (b"h/", b"h0"))

@@ -20,7 +20,7 @@ use super::response::{Error, Writer};
 const WHOLE_BYTES_MAX: usize = 16 << 10;
 /// After this much text, other calls get their turns.
 const TURN_BYTES: usize = 32 << 10;
-/// A line of a stream is sent in parts from this size on.
+/// A line of a stream is sent in parts from this size on, unless its connection's share of memory has room for it.
 const WHOLE_LINE_BYTES_MAX: usize = 8 << 20;
 const PIECE_WAIT_MAX: Duration = Duration::from_secs(2);
 const OPTIONS: SerializeOptions = SerializeOptions::new().use_proto_field_name(true);
@@ -95,7 +95,10 @@ impl<'a> Replies<'a> {
 
     /// A watcher's events of one large delete are one message, which may be larger than the node's memory.
     fn is_line_too_long(&self) -> bool {
-        self.writer.is_within_message || self.writer.text.len() > WHOLE_LINE_BYTES_MAX
+        let charge = &self.writer.charge;
+        let has_room = charge.account().affords(charge.pool(), TURN_BYTES);
+        self.writer.is_within_message
+            || (self.writer.text.len() > WHOLE_LINE_BYTES_MAX && !has_room)
     }
 
     /// The rest of a message in pieces may be waiting for the very memory that its text so far holds. So that is sent

@@ -1,0 +1,13 @@
+# A line of a JSON watch was split on an idle node
+
+**Found by** the tester of clients, in `json-line-of-a-large-lease-is-split`.
+
+**How it showed** The end of a lease with 8,000 values of 1 KB came in several chunks. Python's `etcd3gw` parses each chunk by itself, and its thread died in silence.
+
+**Cause** A line was split from 8 MiB on, however much memory was free.
+
+**Fix** It is split only once it also exceeds its connection's share, which is 32 MiB by default. **Longer lines are still split,** since a chunk begins with its length.
+
+**Test** The case, which failed before the fix.
+
+**Cost** None beyond the pool's limit.
