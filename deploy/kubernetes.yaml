@@ -1,4 +1,4 @@
-# Five nodes in three zones or more, with mutual TLS. Set the image, and the class and size of the volumes.
+# Five nodes in three zones or more, with mutual TLS. Set both images, and the class and size of the volumes.
 # "Containers" in docs/operating.md has the commands, and says what has been tested.
 # For a new cluster, run `tidemark init` once by hand. It does not belong in a Job.
 apiVersion: v1
@@ -72,13 +72,51 @@ spec:
           maxSkew: 1
           whenUnsatisfiable: DoNotSchedule
           labelSelector: {matchLabels: {app: tidemark}}
+      # The pods of one StatefulSet have the same volumes, and a subPath would never be renewed. So this
+      # sidecar, which opens no port, hands the node its own files. The node sees no other member's key.
+      initContainers:
+        - name: certificates
+          image: registry.example/tidemark:0.1
+          restartPolicy: Always
+          env:
+            - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          command:
+            - sh
+            - -c
+            - |
+              trap exit TERM
+              while true; do
+                for file in /secrets/$POD/*; do
+                  own=/etc/tidemark/${file##*/}
+                  cmp -s $file $own || { cp -f $file $own.new && mv -f $own.new $own; }
+                done
+                sleep 2 & wait
+              done
+          startupProbe:
+            exec: {command: [sh, -c, 'diff --brief --exclude="..*" /secrets/$POD /etc/tidemark']}
+            periodSeconds: 1
+            failureThreshold: 60
+          resources:
+            requests: {cpu: 10m, memory: 32Mi}
+            limits: {memory: 32Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/tidemark}
+            - {name: tls-0, mountPath: /secrets/tidemark-0, readOnly: true}
+            - {name: tls-1, mountPath: /secrets/tidemark-1, readOnly: true}
+            - {name: tls-2, mountPath: /secrets/tidemark-2, readOnly: true}
+            - {name: tls-3, mountPath: /secrets/tidemark-3, readOnly: true}
+            - {name: tls-4, mountPath: /secrets/tidemark-4, readOnly: true}
       containers:
         - name: tidemark
           image: registry.example/tidemark:0.1
           env:
             - {name: TIDEMARK_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: PEERS, value: "peers.tidemark.svc:2380"}
-            - {name: TLS, value: "/etc/tidemark/$(TIDEMARK_NAME)"}
+            - {name: TLS, value: /etc/tidemark}
           args:
             - serve
             - --initial-cluster=tidemark-0=tidemark-0.$(PEERS),tidemark-1=tidemark-1.$(PEERS),tidemark-2=tidemark-2.$(PEERS),tidemark-3=tidemark-3.$(PEERS),tidemark-4=tidemark-4.$(PEERS)
@@ -116,16 +154,12 @@ spec:
             - {name: data, mountPath: /var/lib/tidemark}
             - {name: runtime, mountPath: /run/tidemark}
             - {name: tmp, mountPath: /tmp}
-            # Every pod mounts all five. A subPath could pick its own, but would never be renewed.
-            - {name: tls-0, mountPath: /etc/tidemark/tidemark-0, readOnly: true}
-            - {name: tls-1, mountPath: /etc/tidemark/tidemark-1, readOnly: true}
-            - {name: tls-2, mountPath: /etc/tidemark/tidemark-2, readOnly: true}
-            - {name: tls-3, mountPath: /etc/tidemark/tidemark-3, readOnly: true}
-            - {name: tls-4, mountPath: /etc/tidemark/tidemark-4, readOnly: true}
+            - {name: tls, mountPath: /etc/tidemark, readOnly: true}
       volumes:
         # This outlasts a restart of the container, but not the pod. Relaxed mode wants a hostPath.
         - {name: runtime, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
         - {name: tmp, emptyDir: {}}
+        - {name: tls, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
         - {name: tls-0, secret: {secretName: tidemark-0, defaultMode: 0440}}
         - {name: tls-1, secret: {secretName: tidemark-1, defaultMode: 0440}}
         - {name: tls-2, secret: {secretName: tidemark-2, defaultMode: 0440}}

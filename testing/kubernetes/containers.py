@@ -89,8 +89,8 @@ def scheduled_pods(programs: Path, binary: Path, work: Path) -> list[Any]:
     return pods
 
 
-def pod_spec(pod: Any) -> Spec:
-    """Does the kubelet's part: it expands the variables, and makes the volumes."""
+def pod_specs(pod: Any) -> tuple[Spec, Spec]:
+    """Does the kubelet's part: it expands the variables, and makes the volumes. Returns the sidecar and the node."""
     name, spec = pod["metadata"]["name"], pod["spec"]
     (container,) = spec["containers"]
     variables: dict[str, str] = {}
@@ -106,7 +106,16 @@ def pod_spec(pod: Any) -> Spec:
         path = volumes[wanted["name"]] = volume(f"{name}/{wanted['name']}", f"mode=2775,gid={group}")
         if secret := wanted.get("secret"):
             shell(f"install -g {group} -m {secret['defaultMode']:o} certificates/{secret['secretName']}/* {path}")
+    (sidecar,) = spec["initContainers"]
     return Spec(
+        f"{name}-sidecar",
+        f"{name}-sidecar",
+        sidecar["command"][1:],
+        {variable["name"]: name for variable in sidecar["env"]},
+        {mount["mountPath"]: volumes[mount["name"]] for mount in sidecar["volumeMounts"]},
+        [sidecar["startupProbe"]["exec"]["command"]],
+        sidecar["command"][0],
+    ), Spec(
         name,
         f"{spec['hostname']}.{spec['subdomain']}.{pod['metadata']['namespace']}.svc",
         [expand(argument) for argument in container["args"]],
@@ -114,6 +123,21 @@ def pod_spec(pod: Any) -> Spec:
         {mount["mountPath"]: volumes[mount["name"]] for mount in container["volumeMounts"]},
         [container[probe]["exec"]["command"] for probe in ["livenessProbe", "readinessProbe"]],
     )
+
+
+def try_certificates(sidecar: Container, node: Container) -> None:
+    """The node must see its own files and no others, also after a renewal."""
+    name = node.spec.name
+    assert not sidecar.passes_probes()
+    sidecar.process.start()
+    until("the node's files", sidecar.passes_probes)
+    shell(f"""
+        deploy/make-certificates certificates {name}={node.spec.host},ledger.tidemark.svc
+        cp certificates/{name}/* {sidecar.spec.mounts[f"/secrets/{name}"]}
+    """)
+    own = {key.read_text() for key in Path("certificates", name).glob("*.key")}
+    until("the renewed files", sidecar.passes_probes)
+    assert {key.read_text() for mount in node.spec.mounts.values() for key in mount.rglob("*.key")} == own
 
 
 def try_cluster(nodes: list[Container]) -> None:
@@ -172,7 +196,13 @@ def main() -> None:
         print("compose.yaml: five nodes serve only clients with certificates, and keep their ids through restarts")
         pods = scheduled_pods(programs, binary, work)
         print("kubernetes.yaml: five restricted pods are scheduled on five machines in three zones")
-        try_cluster(sandbox.create([pod_spec(pod) for pod in pods], 20, binary, work))
+        specs = [pod_specs(pod) for pod in pods]
+        sidecars = sandbox.create([sidecar for sidecar, _ in specs], 30, binary, work)
+        nodes = sandbox.create([node for _, node in specs], 20, binary, work)
+        for sidecar, node in zip(sidecars, nodes, strict=True):
+            try_certificates(sidecar, node)
+        print("kubernetes.yaml: each node sees only its own keys, and gets renewed ones")
+        try_cluster(nodes)
         print("kubernetes.yaml: five nodes serve only clients with certificates, and keep their ids through restarts")
     except Exception:
         print(shell("tail -n 8 *.log || true"))
