@@ -76,6 +76,10 @@ impl Certificates {
             .unwrap()
     }
 
+    pub fn anonymous_dialler(&self) -> Tls {
+        Tls::from_pem_files(&self.0.path().join("ca.pem"), None).unwrap()
+    }
+
     pub fn as_anybody(&self) -> String {
         format!(" --cacert {}/ca.pem ", self.0.path().display())
     }
