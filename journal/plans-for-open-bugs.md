@@ -18,7 +18,14 @@ These notes are model-labelled. They come from reading the code, and are untried
 - **Kept values** need a put that names its old value instead of carrying it. A row's value is found by the entry that put it, and clears, returns and the collector take that entry for the row's age. So the row needs a second id, in a new format of the state.
   Watchers would have to fetch such a value from the history. Larger entries would not fit the smallest segment.
 - **A watcher that resumes across a large delete** needs the sweep's entries not to count towards `--log-retain`, which would then no longer bound the log.
-- **A waiter on full disks** needs a read that tells a closed lease from one with under 2 s left. It could then win without a put.
+  Three tries at a case, with one node, up to 150,000 keys of 1 KB and 4 to 8 MiB of retention, did not show it.
+- **Renewals through etcd's proxy** cannot be served. In etcd 3.4, `keepAliveLoop` does not call `withClientAuthToken`, as its watches do. So the proxy sends the same bytes for a holder's renewal as for one by a client without a login.
+  Trusting the connection that granted the lease would let every client of the proxy renew it, and a renewal is promised to need the right to the lease's keys.
+- **Python's `etcd3` after a day** shows an expired token on a new connection, just as a thief would. A token that lasts while it is used would fix that, and would bring back [the token that never expired](bugs/a-token-never-expired-on-its-connection.md).
+- **Leases that fall due together** are held to 50,000 a second by `DEADLINES_PER_SECOND_MAX`, which leaves room for clients' writes. Each needs its own rows removed, so only a faster write path would help.
+- **A history on a member that is down** was a lead, and seems to be no bug. `Observe` and a long range end with `UNAVAILABLE`, and neither skips nor invents anything.
+- **Returned batches are queued in reverse.** No order of concurrent writes is promised, and only writes that were already in the window can overtake. It was left alone.
+- **A proxied watch** would also fall silent if its stream ended with any other code than `UNAVAILABLE`, as at the limit on watches. That is untried.
 
 ## Rescues
 
