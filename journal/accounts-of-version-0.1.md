@@ -3,7 +3,7 @@
 After version 0.1, a reader collected 144 faults that the manual, the journal and the history already admitted. Testers added leads, which they had seen once or only read in the code.
 [A review of the documents](runs/review-of-the-promises-of-version-0.1.md) listed contradictions and dropped promises. This page says what became of each. The bugs that the testers reproduced themselves are in [bugs](bugs/README.md), and [KNOWN-ISSUES.md](../KNOWN-ISSUES.md) has what a user can still meet.
 
-All verdicts are model-labelled, and are true of 8802586a. They rest on the code, the commits and this journal. Every test that is named exists, but was not run again for this page unless the row says *tried here*.
+All verdicts are model-labelled, and are true of dbb1704d. They rest on the code, the commits and this journal. Every test that is named exists, but was not run again for this page unless the row says *tried here*.
 Those tries ran on real processes. The ones that found nothing ran once or twice, and their scripts were not kept.
 
 | Verdict | Meaning |
@@ -19,8 +19,8 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 
 | | Fixed | In part | Refuted | Not repeated | Deliberate | Open | Open, no test | Not tried | All |
 |---|---:|---:|---:|---:|---:|---:|---:|---:|---:|
-| Admitted | 32 | 26 | 1 | 6 | 19 | 20 | 21 | 19 | 144 |
-| Leads | 37 | 9 | 3 | 3 | 4 | 7 | 12 | 16 | 91 |
+| Admitted | 35 | 28 | 1 | 6 | 19 | 15 | 21 | 19 | 144 |
+| Leads | 38 | 9 | 3 | 2 | 4 | 9 | 12 | 14 | 91 |
 | Documents | 10 | 5 | 0 | 0 | 8 | 1 | 0 | 1 | 25 |
 
 ## Admitted: lost data or a wrong answer
@@ -44,7 +44,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A rescue drops a lease, or makes it endless | In part | [Endless deadlines are repaired](bugs/the-logs-tail-undid-a-rescue.md). An unreadable lease still gets its longest TTL. Left: `a_lease_without_keys_outlasts_any_bad_block` |
 | A recovery joins a state to another cluster's trimmed log | Fixed | [Rows are compared with entries](bugs/recover-joined-a-state-to-another-clusters-log.md), if the two share any change |
 | A second recovery moves revisions back | Fixed | [Also if every copy of the shift is lost](bugs/a-recovery-gave-one-revision-to-two-writes.md) |
-| A relaxed holder that has lost its log counts as gone | Open, no test | [The loss is reported](bugs/a-moved-directory-counted-as-lost.md). No fix was tried |
+| A relaxed holder that has lost its log counts as gone | Open, no test | [Every holder has then failed](bugs/a-moved-directory-counted-as-lost.md), which relaxed mode does not promise to survive. The loss is reported, and the state is set aside |
 | The library misses an old tail, lets a trim overtake, and miscorrects | Fixed | [The tail](bugs/an-old-tail-file-opened-as-clean.md), [the trim](bugs/a-trim-overtook-an-append-on-a-full-disk.md), [the salvage](bugs/the-salvage-invented-an-entry.md) |
 | Data from before 0.1 has no address, no hashes, or changed openraft entries | Open | `a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy`. The other two parts have no test |
 | A rescued state's counts are right only by the order of two steps | Not repeated | A tester of rescues checked [6,468 counts](runs/a-second-set-of-testers.md) |
@@ -57,11 +57,11 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A restart ends an old majority's halt | Fixed | [Only the operator ends it](bugs/a-restart-ended-the-halt-of-an-old-majority.md) |
 | `init` runs while every volume is missing | In part | [Mount points are remembered](bugs/init-ran-on-unmounted-volumes.md). Left: `init_refuses_empty_disks_that_stand_in_for_all_of_a_cluster` |
 | A VM is restored with its memory, and its clock is moved on | Open | `a_restore_that_looks_exactly_like_a_pause_loses_no_write` |
-| A restored VM has lost only a thousandth of the time | Open | `five_minutes_are_seen_to_be_lost_against_a_member_that_was_away_for_a_week` |
+| A restored VM has lost only a thousandth of the time | In part | [It is seen from 1.3 s on](bugs/drift-hid-a-restore-after-a-long-absence.md). Less looks like a late message |
 | A restored VM had been vouched for | Open | `a_restore_after_an_adoption_loses_no_write_beside_a_member_that_it_has_never_met` |
 | A member lies, or two outsiders do | Open, no test | Members are trusted by design. [Signed memberships](runs/what-nothing-can-detect.md) would expose outsiders, and were not tried |
 | A restored majority trims past the lost writes | Open | `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed` |
-| The last holder drops a commit that it had not saved | Open | `holder-drops-unsaved-commit` |
+| The last holder drops a commit that it had not saved | In part | [The ack mark carries the commit](bugs/a-holder-dropped-a-commit-that-it-had-not-saved.md). A crash within about 0.1 s still hides it |
 | A node is rolled back to when it was alone | In part | [It awaits those in its settings](bugs/a-sole-voter-trusted-an-old-disk.md). Left: `a_node_that_is_rolled_back_to_when_it_was_alone_waits_for_members_that_it_cannot_hear` |
 | Two disks go back while the third holder is away | Deliberate | Four of five must serve after a power cut. `two_rolled_back_disks_lose_no_write_while_its_third_holder_is_away` is expected to fail |
 | A recovery takes another cluster's state from before 0.1 | In part | [It needs `--after`](bugs/a-second-recovery-refused-the-first-ones-consent.md). It still cannot know |
@@ -85,7 +85,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A token never expires on its connection | Fixed | [Except where the password was sent](bugs/a-token-never-expired-on-its-connection.md) |
 | No certificate can be revoked, and open connections outlast one | Deliberate | The manual's remedy is a new authority. That now [closes members' connections both ways](bugs/a-dropped-authority-kept-its-outbound-connections.md) |
 | TLS without a client authority or users is open to all | Deliberate | Users can only be turned on while a node serves. It warns with `INSECURE`, and the manual says so |
-| A removed member can unsettle a node, a newcomer or `init` | Open | `sole-voter-restored` shows one way. The others have no test |
+| A removed member can unsettle a node, a newcomer or `init` | In part | [One way is closed](bugs/a-removed-member-unseated-an-adopted-sole-voter.md). The others have no test |
 | A rescue turns users off | Fixed | [Every batch carries the sign](bugs/a-rescue-turned-users-off.md) |
 | A restore, a recovery or an import undoes a revocation | In part | [An import compares the rights](bugs/an-import-succeeded-with-less-than-etcd-had.md). Whatever loses writes can lose a revocation |
 | A crafted message crashes protobuf 2 | Refuted | `raft-rs-nested-message` passes with the locked version. No other message was tried |
@@ -104,12 +104,12 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Small deletes fill a small disk | Fixed | [The reserve covers them](bugs/deletes-and-expiries-took-the-compactions-room.md) |
 | A full follower has no room for what it has missed | Deliberate | Its old state may hold last copies. `a_node_without_room_keeps_its_whole_state_and_asks_once_for_what_it_has_missed` requires the wait |
 | A damaged state cannot drop its history | Open | `the_room_that_a_node_asks_for_is_enough_whatever_it_has_missed` requires the wait |
-| Sound followers halt after an election and damaged tails | In part | [Fixed for a term of one entry](bugs/a-term-that-only-a-state-knew-halted-a-sound-node.md). The rest has no test |
+| Sound followers halt after an election and damaged tails | Fixed | [The ends of terms are saved first](bugs/a-term-that-only-a-state-knew-halted-a-sound-node.md) |
 | Two fail as a fifth voter is promoted | Open | `a_majority_serves_although_it_has_yet_to_learn_of_a_promotion` |
-| Two voters change leaders while they promote a third | Open | `two-leaders-in-one-promotion` |
+| Two voters change leaders while they promote a third | Fixed | [They copy the third's entry](bugs/a-promotion-holds-up-an-election.md) |
 | A bare majority with a rebooted node waits | Deliberate | A rolled-back disk [looks like a rebooted one](../docs/guarantees.md#what-safety-costs) |
 | One clock jumps, and all other members restart | Open | `one-clock-jumps`, `one-clock-jumps-two-down` |
-| A removed member makes an adopted sole voter give up its id | Open | `sole-voter-restored` |
+| A removed member makes an adopted sole voter give up its id | Fixed | [Overruled testimony is saved](bugs/a-removed-member-unseated-an-adopted-sole-voter.md), if that member spoke before the next reboot |
 | One test cluster's volume stops production | Open | `staging-volume-stops-production` |
 | A node knows the only other live member as removed | Open | `an_old_copy_joins_although_it_knows_the_only_voter_as_removed` |
 | A backlog takes the room for a vote | Open | `backlog-takes-the-room-for-a-vote`. [A fix was undone](decisions/275-a-floor-for-catching-up.md) |
@@ -248,7 +248,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | What | Verdict | Evidence |
 |---|---|---|
 | The salvage names its directory by its process id | Fixed | [The name is random](bugs/the-salvage-invented-an-entry.md) |
-| An entry larger than a follower's segment stops it | Not tried | The manual now asks for one size on all members |
+| An entry larger than a follower's segment stops it | Open | *Tried here,* and it does: `raft-rs-follower-with-smaller-segments` |
 | The salvage corrects no bit behind a lost record | Fixed | `a_flipped_bit_is_corrected_just_behind_a_lost_record` |
 | A free segment whose `stat` fails stops every open | Fixed | `a_free_segment_that_cannot_be_examined_is_left_alone` |
 | An openraft member may stay in doubt after it has caught up | Not tried | Its floor is computed as before |
@@ -321,7 +321,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 |---|---|---|
 | A second `LeaseRevoke` succeeds with keys left | Fixed | [It waits for them](bugs/a-closed-lease-kept-its-keys.md), and [only one succeeds](bugs/two-revocations-of-one-lease-succeeded.md) |
 | A return can miss rows of users, leases and clears | Fixed | [The shortcut is deleted](bugs/a-return-missed-changed-rows.md) |
-| A mend spreads wrong rows | In part | *Tried here* on rows that 0.1 had missed: nodes that knew of the difference refused to mend. A mend before any comparison was not tried |
+| A mend spreads wrong rows | In part | *Tried here* on rows that 0.1 had missed. Nodes that knew of the difference refused to mend. Before any comparison, the wrong node mended, and a damaged sound one fetched its state without 2,435 sales. `a_return_keeps_a_row_that_its_donor_has_lost` is expected to fail |
 | A leader that lacks rows ends a sweep too soon | Open | *Tried here:* 4,829 deleted keys came back on a sound node, until a comparison listed them. See `wrong-leader-ends-a-sweep` |
 | The log's tail can undo a rescue's lock | Fixed | [The lock comes last](bugs/the-logs-tail-undid-a-rescue.md). *Tried here* with a new root, and with users turned off and on: nobody got in |
 | A failed join or an unsent win is never withdrawn | Fixed | [All take one way out](bugs/a-lock-had-two-holders-or-none.md). A join whose outcome stays unknown says so |
@@ -343,7 +343,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A power cut may empty the record of a volume | Fixed | `a_record_is_never_overwritten_in_place` |
 | A missing bind mount goes unnoticed | Open | *Tried here,* and a slot was sold twice: `init-without-bind-mounts` |
 | A stopped voter's removal escapes the count of copies | Fixed | [It was real](bugs/removals-left-one-copy-of-the-state.md) |
-| Under raft-rs, an emptied member and an unstarted founder elect each other | Not tried | [They look like two founders](decisions/240-unconfirmed-members-under-raft-rs.md) |
+| Under raft-rs, an emptied member and an unstarted founder elect each other | Open | *Tried here,* and a slot was sold twice: `raft-rs-emptied-member-meets-a-new-founder`. [They look like two founders](decisions/240-unconfirmed-members-under-raft-rs.md) |
 | A follower serves no serializable read after a refusal | Deliberate | Otherwise it [could go back in time](bugs/a-follower-went-back-in-time.md) |
 | The simulator accepts a sole voter's wait unchecked | Refuted | By [a reader](runs/changed-tests-after-version-0.1.md), the cluster must still be beyond repair |
 
@@ -351,7 +351,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 
 | What | Verdict | Evidence |
 |---|---|---|
-| A sole voter is rolled back to an uncommitted promotion | Not repeated | *Tried here* with two and with three members. The disk held the promotion, and said that it was the only voter. Two caught up, three waited, and nothing was sold twice. That does not refute the model's trace |
+| A sole voter is rolled back to an uncommitted promotion | Fixed | [The simulator lost a write on a learner](bugs/a-sole-voter-overwrote-its-learners-copy.md). *Tried here* before that fix, with the promotion on the old disk: two and three members sold nothing twice |
 | Four buffers have no bound in bytes | Open, no test | [They are listed](bugs/full-buffers-added-up-to-more-than-the-limit.md) |
 | An alarmed follower passes a `LeaseRevoke` on unchecked | Fixed | [It was real](bugs/a-revocation-deleted-a-row-that-differed.md) |
 | `Observe` and long ranges may mishandle a history that is away | Refuted | *Tried here:* a past range of 40 MB got `UNAVAILABLE` when its holder was killed. By its code, `Observe` ends with that error |
