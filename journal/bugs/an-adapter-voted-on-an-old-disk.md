@@ -10,7 +10,9 @@
 A deposed leader could commit with a member that had forgotten its successor. And a heartbeat could commit replaced entries that a rollback had brought back.
 Under openraft, the runtime directory remembers which id has run in which directory, and `open_as` refuses it as `New`.
 
-**Still open** Under openraft, a disk that has gone back is not noticed after a reboot. The decision says why no store can notice it.
+**Later,** openraft got [a gate for the host's network](../decisions/287-a-gate-for-openrafts-network.md), whose tests are in `crates/adapters/openraft/tests/store/old_disks.rs`. Two of those fail without it.
+
+**Still open** An openraft host without that gate does not notice a disk that has gone back.
 
 **Tests** Those in `crates/adapters/raft-rs/tests/members/rolled_back.rs`, and `emptied_member_is_not_new_to_a_machine_that_remembers_it`.
 

@@ -1,10 +1,24 @@
 #![doc = include_str!("../README.md")]
 //!
+//! # The host's duties
+//!
+//! After a reboot, a disk may be an old snapshot of itself. The member's [`Gate`] keeps it out of every quorum until
+//! the others have said what it may have forgotten. That protects against one old or damaged disk at a time, unless
+//! it is the only voter's.
+//!
+//! 1. Take [`LogStore::gate`], pass openraft's settings through [`Gate::settings`], and spawn [`Gate::run`].
+//! 2. Add one call between members, and answer it with [`Gate::testify`].
+//! 3. Refuse a request, as if the member were unreachable, unless the gate admits it:
+//!    [`Gate::admits_candidate`] for `vote` and `pre_vote`, [`Gate::admits_leader`] for each append and snapshot, and
+//!    [`Gate::is_open`] for `handle_transfer_leader`, `initialize` and a campaign that the host triggers.
+//!
+//! **A host without the gate can lose committed entries to one old disk.**
+//!
 //! # If entries are possibly lost
 //!
 //! The store comes as [`Opened::InDoubt`], at this open and every later one until it has caught
-//! up. Its vote could elect a leader that lacks a committed entry, so until [`Doubt::is_over`] the
-//! host must:
+//! up. Its vote could elect a leader that lacks a committed entry, which the gate prevents. Until
+//! [`Doubt::is_over`], a host without the gate must:
 //!
 //! 1. keep openraft's `enable_elect` off;
 //! 2. refuse `vote`, `pre_vote` and `handle_transfer_leader` requests without passing them on.
@@ -36,16 +50,20 @@ mod codec;
 mod doubt;
 mod entry;
 mod fingerprint;
-mod has_run;
+mod gate;
 mod health;
 mod reader;
 mod record;
+mod sign;
 mod store;
+mod testimony;
 
 pub use doubt::Doubt;
+pub use gate::Gate;
 pub use health::Health;
 pub use openraft;
 pub use reader::LogReader;
 pub use store::{LogStore, Opened};
+pub use testimony::Testimony;
 pub use tidemark_log::{self, Config, Disk, Log, RealDisk, Stats, Verdict};
 pub use tidemark_log_member::{Error, Result, Start};

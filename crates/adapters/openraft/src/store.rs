@@ -17,9 +17,10 @@ use tidemark_log_member::{MemberLog, generation};
 use tokio::sync::watch;
 
 use crate::entry::{decode, earliest_known_id, encode};
-use crate::has_run::HasRun;
+use crate::gate::Stored;
 use crate::record::{Record, place, term_of};
-use crate::{Doubt, Error, Health, LogReader, Result, Start};
+use crate::sign::Sign;
+use crate::{Doubt, Error, Gate, Health, LogReader, Result, Start};
 
 /// What [`LogStore::open_as`] found.
 #[must_use]
@@ -39,6 +40,7 @@ pub struct LogStore<C: RaftTypeConfig> {
     salvaged_from: Option<LogIdOf<C>>,
     reader: LogReader<C>,
     doubt_over: watch::Sender<bool>,
+    gate: Gate<C>,
 }
 
 impl<C: RaftTypeConfig> LogStore<C> {
@@ -120,10 +122,11 @@ impl<C: RaftTypeConfig> LogStore<C> {
         start: Start,
     ) -> Result<Opened<C>> {
         let dir = config.dir.clone();
-        let has_run = id.as_ref().map(|id| HasRun::new(disk.clone(), &config, id));
+        let has_run = id.as_ref().map(|id| Sign::has_run(disk.clone(), &config, id));
+        let unconfirmed = Sign::unconfirmed(disk.clone(), &config);
         let found = start.examine(disk, config)?;
-        if let Some(has_run) = has_run.as_ref().filter(|_| found.fresh) {
-            has_run.refuse_as_new()?;
+        if let Some(has_run) = has_run.as_ref().filter(|it| found.fresh && it.is_there()) {
+            return Err(Error::HasRun { sign: has_run.path.clone() });
         }
         let undecodable = || Error::Undecodable { what: "the record with the vote".into() };
         let record = if found.fresh { Some(Record::empty()) } else { Record::decode(&found.meta) };
@@ -145,13 +148,28 @@ impl<C: RaftTypeConfig> LogStore<C> {
             record.doubt(exact_mark);
         }
 
+        if matches!(start, Start::New | Start::AcceptLoss) {
+            unconfirmed.remove();
+        } else if !found.is_vouched_for || start == Start::Moved {
+            unconfirmed.leave()?;
+        }
         let verdict = found.verdict.clone();
         let log = MemberLog::accept(found, record.encode().map_err(|_| undecodable())?, || {})?;
-        has_run.inspect(HasRun::note);
+        // A member that cannot leave this sign is no worse off than after a reboot, so it starts anyway.
+        _ = has_run.map(|it| it.leave());
         let vote = Arc::new(Mutex::new(record.vote.clone()));
         let reader = LogReader { view: log.view().clone(), vote };
-        let (doubt_over, over) = watch::channel(false);
-        let mut store = Self { log, verdict, record, salvaged_from: None, reader, doubt_over };
+        let (doubt_over, over) = watch::channel(record.floor.is_none());
+        let vote = record.vote.as_ref().map(|it| it.leader_id().clone());
+        let durable = record.purged.clone();
+        let reached = durable.clone();
+        let gate = Gate::new(
+            unconfirmed,
+            Stored { reached, durable, durable_vote: vote.clone(), vote },
+            over.clone(),
+        );
+        let mut store =
+            Self { log, verdict, record, salvaged_from: None, reader, doubt_over, gate };
         store.drop_purged()?;
 
         let base = store.log.view().base();
@@ -162,16 +180,21 @@ impl<C: RaftTypeConfig> LogStore<C> {
             store.salvaged_from = Some(earliest_known_id::<C>(&decode::<C>(first)?));
         }
 
-        if store.record.floor.is_some() {
-            let last = store.log.view().last().index;
-            if let Some(entry) = store.log.view().entries(last, last, 0)?.first() {
-                store.note_reached(&decode::<C>(entry)?.log_id());
-            }
+        let last = store.log.view().last().index;
+        if let Some(entry) = store.log.view().entries(last, last, 0)?.first() {
+            let id = decode::<C>(entry)?.log_id();
+            store.note_reached(&id);
+            store.gate.note(|it| it.durable = it.durable.take().max(Some(id)));
         }
         Ok(match store.record.floor.clone() {
             None => Opened::Sound(store),
             Some(floor) => Opened::InDoubt(store, Doubt { floor, over }),
         })
+    }
+
+    /// What the host puts between its network and its `Raft`.
+    pub fn gate(&self) -> Gate<C> {
+        self.gate.clone()
     }
 
     /// What this open found, for the host's own log.
@@ -192,6 +215,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
     /// Ends the doubt once the log is submitted that far. It need not be durable yet: the next save
     /// of a vote, which also records the end, will be behind it.
     fn note_reached(&mut self, id: &LogIdOf<C>) {
+        self.gate.note(|it| it.reached = it.reached.take().max(Some(id.clone())));
         if self.record.floor.take_if(|floor| *id >= *floor).is_some() {
             self.doubt_over.send_replace(true);
         }
@@ -207,9 +231,13 @@ impl<C: RaftTypeConfig> LogStore<C> {
 
     async fn write_vote(&mut self, vote: VoteOf<C>) -> io::Result<()> {
         self.record.vote = Some(vote.clone());
+        let leader = vote.leader_id().clone();
         *self.reader.vote.lock() = Some(vote);
+        self.gate.note(|it| it.vote = Some(leader.clone()));
         let meta = self.record.encode()?;
-        self.durably(|log| log.save(meta)).await
+        self.durably(|log| log.save(meta)).await?;
+        self.gate.note(|it| it.durable_vote = Some(leader));
+        Ok(())
     }
 
     async fn durably(
@@ -272,12 +300,14 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
             self.log.reset(place(first.index.0 - 2)).map_err(io::Error::other)?;
         }
         self.log.handle().room().await.map_err(io::Error::other)?;
+        last_id.as_ref().inspect(|id| self.note_reached(id));
         let ticket = self.log.append(encoded).map_err(io::Error::other)?;
+        let (gate, durable) = (self.gate.clone(), last_id.clone());
         let complete = move |outcome: tidemark_log::Result<()>| {
+            gate.note(|it| it.durable = it.durable.take().max(durable.filter(|_| outcome.is_ok())));
             callback.io_completed(outcome.map_err(io::Error::other));
         };
         self.log.handle().on_durable(ticket, complete);
-        last_id.inspect(|id| self.note_reached(id));
         Ok(())
     }
 
@@ -292,6 +322,8 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
     /// It does not wait for a sync: if a crash undoes a purge, openraft repeats it.
     async fn purge(&mut self, log_id: LogIdOf<C>) -> io::Result<()> {
         self.note_reached(&log_id);
+        // A durable snapshot has these entries.
+        self.gate.note(|it| it.durable = it.durable.take().max(Some(log_id.clone())));
         self.salvaged_from.take_if(|first| first.index() <= log_id.index().saturating_add(1));
         self.record.purged = self.record.purged.take().max(Some(log_id));
         let meta = self.record.encode()?;

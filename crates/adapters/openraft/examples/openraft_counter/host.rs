@@ -14,7 +14,7 @@ use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use openraft::{BasicNode, ChangeMembers, Membership, SnapshotPolicy};
 use parking_lot::Mutex;
 use tidemark_log::Disk;
-use tidemark_log_openraft::{Config, Doubt, LogStore, Opened, Start};
+use tidemark_log_openraft::{Config, Doubt, Gate, LogStore, Opened, Start, Testimony};
 
 use crate::machine::{Machine, Types};
 
@@ -25,6 +25,7 @@ pub type Raft = openraft::Raft<Types, Machine>;
 #[derive(Clone)]
 pub struct Member {
     pub raft: Raft,
+    pub gate: Gate<Types>,
     pub doubt: Option<Doubt<Types>>,
 }
 
@@ -49,23 +50,18 @@ impl Cluster {
             Opened::Sound(store) => (store, None),
             Opened::InDoubt(store, doubt) => (store, Some(doubt)),
         };
-        let settings = openraft::Config {
-            // Duty 1: do not campaign in doubt.
-            enable_elect: doubt.is_none(),
-            allow_log_reversion: Some(true),
-            snapshot_policy: SnapshotPolicy::Never,
-            ..Default::default()
-        };
-        let raft = Raft::new(id, Arc::new(settings), self.clone(), store, machine).await?;
-        if let Some(mut doubt) = doubt.clone() {
-            eprintln!("member {id}: {doubt}");
-            let raft = raft.clone();
-            tokio::spawn(async move {
-                let over = doubt.wait().await;
-                raft.runtime_config().elect(over);
-            });
-        }
-        let member = Member { raft, doubt };
+        // Duty 1: leave it to the gate when to campaign.
+        let gate = store.gate();
+        let settings =
+            openraft::Config { snapshot_policy: SnapshotPolicy::Never, ..Default::default() };
+        let raft =
+            Raft::new(id, Arc::new(gate.settings(settings)), self.clone(), store, machine).await?;
+        let cluster = self.clone();
+        tokio::spawn(
+            gate.clone().run(raft.clone(), move |id, _| Link(cluster.clone(), id).testify()),
+        );
+        let member = Member { raft, gate, doubt };
+        member.doubt.as_ref().inspect(|doubt| eprintln!("member {id}: {doubt}"));
         self.0.lock().insert(id, member.clone());
         Ok(member)
     }
@@ -118,9 +114,19 @@ impl Cluster {
 pub struct Link(Cluster, u64);
 
 impl Link {
-    fn member(&self) -> Result<Member, Unreachable<Types>> {
+    /// Duty 2: let the gates ask each other.
+    async fn testify(self) -> Option<Testimony<Types>> {
+        let Member { raft, gate, .. } = self.member(|_| true).ok()?;
+        gate.testify(&raft).await.ok()
+    }
+
+    /// Duty 3: pass on only what the recipient's gate `admits`. That goes for `pre_vote` and `transfer_leader` too.
+    fn member(
+        &self,
+        admits: impl FnOnce(&Gate<Types>) -> bool,
+    ) -> Result<Member, Unreachable<Types>> {
         let member = self.0.0.lock().get(&self.1).cloned();
-        member.ok_or_else(|| Unreachable::from_string("down"))
+        member.filter(|it| admits(&it.gate)).ok_or_else(|| Unreachable::from_string("unavailable"))
     }
 }
 
@@ -140,11 +146,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let Member { raft, doubt, .. } = self.member()?;
-        // Duty 2: do not vote in doubt. The same goes for `pre_vote` and `transfer_leader`.
-        if let Some(doubt) = doubt.filter(|doubt| !doubt.is_over()) {
-            return Err(Unreachable::from_string(doubt).into());
-        }
+        let raft = self.member(|gate| gate.admits_candidate(&request))?.raft;
         Ok(raft.vote(request).await.map_err(Unreachable::from_string)?)
     }
 
@@ -153,7 +155,9 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let raft = self.member()?.raft;
+        let raft = self
+            .member(|gate| gate.admits_leader(&request.vote, request.leader_commit.as_ref()))?
+            .raft;
         Ok(raft.append_entries(request).await.map_err(Unreachable::from_string)?)
     }
 
@@ -164,7 +168,7 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let raft = self.member()?.raft;
+        let raft = self.member(|gate| gate.admits_leader(&vote, None))?.raft;
         let installed = raft.install_full_snapshot(vote, snapshot).await;
         Ok(installed.map_err(Unreachable::from_string)?)
     }

@@ -69,6 +69,10 @@ async fn add_ten(root: &Path, command: Command) -> Result<u64, Box<dyn Error>> {
         let is_new = command == Command::New || id == new_id;
         let start = if is_new { Start::New } else { Start::Restart };
         let member = cluster.start(id, (Arc::new(RealDisk), config), start).await?;
+        if matches!(command, Command::Replace(_)) {
+            // The lost member cannot testify, so the operator says that no other disk has gone back.
+            member.gate.vouch_for_disk();
+        }
         if command == Command::New && Some(&id) == ids.last() {
             let founders: BTreeMap<_, _> =
                 ids.iter().map(|&id| (id, BasicNode::default())).collect();

@@ -30,7 +30,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use tidemark_log::{FaultDisk, Log};
-use tidemark_log_openraft::{Doubt, LogStore, Opened, Start};
+use tidemark_log_openraft::{Doubt, Gate, LogStore, Opened, Start};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -142,6 +142,8 @@ impl RaftStateMachine<Types> for Machine {
 struct Member {
     raft: Raft,
     doubt: Option<Doubt<Types>>,
+    /// A host that was written for version 0.1 has none.
+    gate: Option<Gate<Types>>,
     disk: FaultDisk,
     snapshot: Arc<Mutex<Option<SnapshotOf<Types, Writes>>>>,
     is_cut_off: bool,
@@ -158,11 +160,22 @@ struct Link {
 }
 
 impl Link {
-    fn recipient(&self) -> Result<Member, Unreachable<Types>> {
+    async fn testify(self) -> Option<tidemark_log_openraft::Testimony<Types>> {
+        let Member { raft, gate, .. } = self.recipient(|_| true).ok()?;
+        gate?.testify(&raft).await.ok()
+    }
+
+    fn recipient(
+        &self,
+        admits: impl FnOnce(&Gate<Types>) -> bool,
+    ) -> Result<Member, Unreachable<Types>> {
         let members = self.members.lock();
         let connected = |id| members.get(id).filter(|member| !member.is_cut_off);
         let recipient = connected(&self.from).and(connected(&self.to));
-        recipient.cloned().ok_or_else(|| Unreachable::from_string("down"))
+        recipient
+            .filter(|it| it.gate.as_ref().is_none_or(admits))
+            .cloned()
+            .ok_or_else(|| Unreachable::from_string("down"))
     }
 }
 
@@ -182,7 +195,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let Member { raft, doubt, .. } = self.recipient()?;
+        let Member { raft, doubt, .. } = self.recipient(|gate| gate.admits_candidate(&request))?;
         if let Some(doubt) = doubt.filter(|doubt| !doubt.is_over()) {
             return Err(Unreachable::from_string(doubt).into());
         }
@@ -194,7 +207,9 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let raft = self.recipient()?.raft;
+        let raft = self
+            .recipient(|gate| gate.admits_leader(&request.vote, request.leader_commit.as_ref()))?
+            .raft;
         Ok(raft.append_entries(request).await.map_err(Unreachable::from_string)?)
     }
 
@@ -205,7 +220,7 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let raft = self.recipient()?.raft;
+        let raft = self.recipient(|gate| gate.admits_leader(&vote, None))?.raft;
         let installed = raft.install_full_snapshot(vote, snapshot).await;
         let response = installed.map_err(Unreachable::from_string)?;
         self.record.lock().snapshots_installed += 1;
@@ -218,6 +233,7 @@ struct Counts {
     snapshots_installed: u32,
     members_retired: u32,
     doubts: u32,
+    rollbacks: u32,
 }
 
 struct History {
@@ -228,13 +244,15 @@ struct History {
     clients: JoinSet<()>,
     last_id: u64,
     last_write: u64,
+    has_gates: bool,
 }
 
 impl History {
-    async fn new(seed: u64) -> Self {
+    async fn new(seed: u64, has_gates: bool) -> Self {
         let (members, record, clients) = Default::default();
         let rng = Rng::with_seed(seed);
-        let mut history = Self { rng, members, record, clients, last_id: 0, last_write: 0 };
+        let mut history =
+            Self { rng, members, record, clients, last_id: 0, last_write: 0, has_gates };
         let mut founders = BTreeMap::new();
         for _ in 0..3 {
             founders.insert(history.start_new_member().await, BasicNode::default());
@@ -283,15 +301,22 @@ impl History {
         let machine =
             Machine { snapshot: snapshot.clone(), record: record.clone(), ..Machine::default() };
         let network = Link { members, record, from: id, to: id };
-        let raft = Raft::new(id, Arc::new(settings), network, store, machine).await.unwrap();
-        if let Some(mut doubt) = doubt.clone() {
+        let gate = self.has_gates.then(|| store.gate());
+        let settings = gate.iter().fold(settings, |settings, gate| gate.settings(settings));
+        let raft =
+            Raft::new(id, Arc::new(settings), network.clone(), store, machine).await.unwrap();
+        if let Some(gate) = gate.clone() {
+            tokio::spawn(
+                gate.run(raft.clone(), move |to, _| Link { to, ..network.clone() }.testify()),
+            );
+        } else if let Some(mut doubt) = doubt.clone() {
             let raft = raft.clone();
             tokio::spawn(async move {
                 let is_over = doubt.wait().await;
                 raft.runtime_config().elect(is_over);
             });
         }
-        let member = Member { raft, doubt, disk, snapshot, is_cut_off: false };
+        let member = Member { raft, doubt, gate, disk, snapshot, is_cut_off: false };
         self.members.lock().insert(id, member);
     }
 
@@ -428,6 +453,8 @@ impl History {
 
     async fn run(&mut self, counts: &mut Counts) {
         self.settle().await;
+        // The founders' disks, from before any snapshot.
+        let mut old_disks = BTreeMap::from([1, 2, 3].map(|id| (id, self.member(id).disk.fork())));
         for _ in 0..ROUNDS {
             for _ in 0..STEPS {
                 self.step().await;
@@ -445,6 +472,15 @@ impl History {
                 self.restart(&members, FaultDisk::power_loss).await;
             }
             self.settle().await;
+            if let Some(old) = old_disks.remove(&victim).filter(|_| self.has_gates && can_spare_one)
+            {
+                let member = self.members.lock().remove(&victim).unwrap();
+                member.raft.shutdown().await.unwrap();
+                old.power_loss();
+                self.start(victim, Start::Restart, old, None).await;
+                self.settle().await;
+                counts.rollbacks += 1;
+            }
         }
         self.retire_all_but(&[]).await;
         counts.snapshots_installed += self.record.lock().snapshots_installed;
@@ -460,11 +496,20 @@ fn rot_tail(disk: &FaultDisk) {
 
 #[tokio::test]
 async fn nothing_acknowledged_is_lost_and_the_cluster_serves_after_any_history() {
+    run_histories(false).await;
+}
+
+#[tokio::test]
+async fn the_same_holds_behind_gates() {
+    run_histories(true).await;
+}
+
+async fn run_histories(has_gates: bool) {
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (first, mut counts) = (setting("HISTORY_SEED", 0), Counts::default());
     for seed in first..first + setting("HISTORIES", 12) {
         println!("seed {seed}");
-        let mut history = History::new(seed).await;
+        let mut history = History::new(seed, has_gates).await;
         if timeout(TIMEOUT, history.run(&mut counts)).await.is_err() {
             let metrics =
                 |it: &Member| (it.raft.metrics().borrow_watched().to_string(), it.doubt.clone());

@@ -1,0 +1,53 @@
+//! Remembers facts about a member in the runtime directory, until the machine reboots.
+
+use std::fmt::Display;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tidemark_log::{Config, Disk};
+
+/// An empty directory, whose name is a hash of the log's path.
+pub(crate) struct Sign {
+    disk: Arc<dyn Disk>,
+    pub path: PathBuf,
+}
+
+impl Sign {
+    /// The member `id` has run in this directory.
+    ///
+    /// A and B commit entry 10. B's volume is emptied, and B starts as new under its old id. It would then
+    /// help C to lead without that entry.
+    pub fn has_run(disk: Arc<dyn Disk>, config: &Config, id: impl Display) -> Self {
+        Self::new(disk, config, &id.to_string(), "member")
+    }
+
+    /// The log was opened while nothing vouched for it, and its [gate](crate::Gate) has not confirmed it since.
+    pub fn unconfirmed(disk: Arc<dyn Disk>, config: &Config) -> Self {
+        Self::new(disk, config, "", "unconfirmed")
+    }
+
+    fn new(disk: Arc<dyn Disk>, config: &Config, id: &str, kind: &str) -> Self {
+        let mut hasher = DefaultHasher::new();
+        (&config.dir, id).hash(&mut hasher);
+        let path = config.runtime_dir.join(format!("tidemark-{:016x}.{kind}", hasher.finish()));
+        Self { disk, path }
+    }
+
+    pub fn is_there(&self) -> bool {
+        self.disk.stat(&self.path).is_ok()
+    }
+
+    pub fn leave(&self) -> tidemark_log::Result<()> {
+        self.disk.create_dir_all(&self.path).map_err(|cause| tidemark_log::Error::Io {
+            action: "create",
+            path: self.path.clone(),
+            cause: Arc::new(cause),
+        })
+    }
+
+    /// A sign that stays only makes the next start more careful.
+    pub fn remove(&self) {
+        _ = self.disk.remove_dir(&self.path);
+    }
+}

@@ -1,0 +1,92 @@
+//! A member that boots on an old copy of its disk, behind its gate.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::BasicNode;
+use tidemark_log::FaultDisk;
+use tidemark_log_openraft::Start;
+use tokio::time::timeout;
+
+use crate::host::{Cluster, Member};
+use crate::{config, new_disk};
+
+struct Machines {
+    cluster: Cluster,
+    disks: BTreeMap<u64, FaultDisk>,
+}
+
+impl Machines {
+    async fn found(count: u64) -> Self {
+        let disks = (1..=count).map(|id| (id, new_disk(id))).collect();
+        let machines = Self { cluster: Cluster::default(), disks };
+        let mut rafts = Vec::new();
+        for id in 1..=count {
+            rafts.push(machines.start(id, Start::New).await.raft);
+        }
+        let founders: BTreeMap<_, _> = (1..=count).map(|id| (id, BasicNode::default())).collect();
+        rafts[0].initialize(founders).await.unwrap();
+        machines.cluster.add(0).await;
+        for raft in rafts {
+            raft.wait(None).applied_index_at_least(Some(2), "the first write").await.unwrap();
+        }
+        machines
+    }
+
+    async fn start(&self, id: u64, start: Start) -> Member {
+        self.cluster.start(id, (Arc::new(self.disks[&id].clone()), config()), start).await.unwrap()
+    }
+
+    async fn power_off(&self, ids: &[u64]) {
+        for id in ids {
+            self.cluster.stop(*id).await.unwrap();
+            self.disks[id].power_loss();
+        }
+    }
+
+    async fn assert_takes_no_write(&self) {
+        let sum = timeout(Duration::from_secs(2), self.cluster.add(0)).await;
+        assert!(sum.is_err(), "a leader was elected, with the sum {sum:?}");
+    }
+}
+
+#[tokio::test]
+async fn old_disk_elects_nobody_without_the_last_holder_even_after_a_restart() {
+    let mut machines = Machines::found(3).await;
+    machines.cluster.stop(3).await.unwrap();
+    let old = machines.disks[&2].fork();
+    let sum = machines.cluster.add(7).await;
+    machines.power_off(&[1, 2]).await;
+    old.power_loss();
+    machines.disks.insert(2, old);
+
+    machines.start(2, Start::Restart).await;
+    machines.cluster.stop(2).await.unwrap();
+    machines.start(2, Start::Restart).await;
+    machines.start(3, Start::Restart).await;
+    machines.assert_takes_no_write().await;
+    machines.start(1, Start::Restart).await;
+    assert_eq!(machines.cluster.add(0).await, sum);
+}
+
+#[tokio::test]
+async fn commit_without_a_rebooted_member_confirms_it_while_another_is_down() {
+    let machines = Machines::found(5).await;
+    machines.power_off(&[4, 5]).await;
+    let gate = machines.start(4, Start::Restart).await.gate;
+    assert!(!gate.is_open());
+    while !gate.is_open() {
+        machines.cluster.add(1).await;
+    }
+}
+
+#[tokio::test]
+async fn rebooted_majority_serves_once_the_operator_vouches_for_it() {
+    let machines = Machines::found(3).await;
+    machines.power_off(&[1, 2, 3]).await;
+    for id in [1, 2] {
+        machines.start(id, Start::Restart).await.gate.vouch_for_disk();
+    }
+    machines.cluster.add(0).await;
+}
