@@ -5,7 +5,7 @@ SEED ?= 0
 PEAK_WRITES ?= 4000000
 FAULTS := target/release/tidemark-faults
 
-.PHONY: faults faults-peak faults-churn faults-soak fleet many-files upgrade-test
+.PHONY: faults faults-peak faults-large faults-churn faults-soak fleet many-files upgrade-test
 
 # Every scenario in both modes, four times each.
 faults: build
@@ -16,6 +16,12 @@ faults: build
 # runner holds the five disks in memory. A cluster is judged and replaced once it has PEAK_WRITES.
 faults-peak: build
 	$(FAULTS) run --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --cluster-writes $(PEAK_WRITES) --out out/faults-peak
+
+# Five nodes at 40,000 writes/s grow to two million keys, go through three returns and a replaced
+# disk, and must then hold the same rows. An odd SEED runs the relaxed mode. It takes seven minutes,
+# 12 cores and 32 GB.
+faults-large: build
+	$(FAULTS) run --seed $(SEED) --runs 1 --rate 40000 --scenario large-ledger --out out/faults-large
 
 # Every scenario in both modes, with large values that are soon replaced, and three more about those.
 faults-churn: build

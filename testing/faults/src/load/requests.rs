@@ -20,7 +20,7 @@ const RECYCLED: Range<Key> = REGISTERS.end..2048;
 const CHURNED: Range<Key> = RECYCLED.start..RECYCLED.start + 256;
 /// The first of the slots, each of which a few buyers claim at once. A slot is written only once,
 /// so a lost write stays visible.
-const SLOTS_START: Key = RECYCLED.end;
+pub(super) const SLOTS_START: Key = RECYCLED.end;
 
 /// Reads for each write.
 const READ_SHARE: f64 = 1.0 / 3.0;

@@ -129,13 +129,8 @@ pub(super) fn collection(harness: &mut Harness) -> Result<()> {
 pub(super) fn transfer(harness: &mut Harness) -> Result<()> {
     let [node, others @ ..] = harness.shuffled_nodes();
     harness.kill(&[node])?;
-    let held = harness.run.load.progress().revision.cast_unsigned();
     let damage = harness.pick(&[None, Some(Damage::LostState), Some(Damage::EmptyDisk)]);
-    let outrun = |harness: &Harness| {
-        let views = &harness.run.monitor.reports().views;
-        others.iter().all(|&peer| views[peer].detail.as_ref().is_some_and(|d| d.first_index > held))
-    };
-    if damage.is_some() || !harness.until(2 * BREAKPOINT_WAIT, outrun)? {
+    if damage.is_some() || !harness.is_outrun_within(node, 2 * BREAKPOINT_WAIT)? {
         harness.damage(node, damage.unwrap_or(Damage::LostState), &Backup::default())?;
     }
     for _ in 0..2 {

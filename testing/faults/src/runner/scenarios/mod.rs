@@ -8,10 +8,13 @@ mod bootstrap;
 mod crash_points;
 mod disks;
 mod hung_state;
+mod large_ledger;
 mod operator;
 mod partitions;
 mod power;
 mod processes;
+
+use std::time::Duration;
 
 use anyhow::Result;
 
@@ -102,13 +105,14 @@ pub(super) static SCENARIOS: [Scenario; 49] = [
     scenario("one-disk-lies", Needs::TidemarkOnMounts, power::one_disk_lies),
 ];
 
-// Off by default for the reason below. They add two faults that the runner otherwise spares the
+// Off by default for the reason below. They add faults that the runner otherwise spares the
 // system. That gain was not measured. Turn them on with --scenario after a change to fencing or
 // mending. See journal/runs/tests-that-were-wrong.md.
 /// These are played only when they are named, so that a seed keeps the order of the others.
-pub(super) static EXTRA_SCENARIOS: [Scenario; 2] = [
+pub(super) static EXTRA_SCENARIOS: [Scenario; 3] = [
     scenario("old-majority-wakes", Needs::Tidemark, operator::old_majority_wakes),
     scenario("tables-rot-everywhere", Needs::Tidemark, disks::corrupt_tables_everywhere),
+    scenario("large-ledger", Needs::Tidemark, large_ledger::returns_and_a_new_disk),
 ];
 
 impl Harness {
@@ -122,6 +126,16 @@ impl Harness {
     fn minority(&mut self) -> (Vec<usize>, Vec<usize>) {
         let (nodes, size) = (self.shuffled_nodes(), self.rng.usize(1..=2));
         (nodes[..size].to_vec(), nodes[size..].to_vec())
+    }
+
+    /// Says whether all other nodes have trimmed their logs past this stopped one's end within `limit`.
+    fn is_outrun_within(&mut self, node: usize, limit: Duration) -> Result<bool> {
+        let held = self.run.load.progress().revision.cast_unsigned();
+        self.until(limit, |harness| {
+            let views = &harness.run.monitor.reports().views;
+            let mut others = views.iter().enumerate().filter(|&(peer, _)| peer != node);
+            others.all(|(_, view)| view.detail.as_ref().is_some_and(|it| it.first_index > held))
+        })
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
