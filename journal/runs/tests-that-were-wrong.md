@@ -950,3 +950,19 @@ Both were corrected by their author before they were first committed.
 | The simulator's `serve_without_a_minority` | Nothing. Seed 1315 came to meet [an open bug](../bugs/a-promotion-holds-up-an-election.md), which has an expected failure of its own. | **Weaker:** it excuses a majority of which no node knows of a promotion. |
 | The simulator's `check_halt` | It called a halt false if the successor's creator was just restarting. | It then reads the creator's saved identity. |
 | `restored-cluster-stuck-by-one-lost-disk`, and likewise `restored-cluster-shrinks-and-never-serves` | Its set-up waited for the promotion that was the bug. | It waits until that node has the state, and gives the seed 3 s to promote it. |
+
+## Rust tests that had become mild, or failed by chance
+
+Each planted bug was in a build that was never committed.
+
+| Test | What was wrong | What changed | The planted bug that it now catches |
+|---|---|---|---|
+| `short-log-meets-two-behind` | In half of its runs, the reboot alone made the three wait. | After the old wait, the damaged node is adopted, and they wait again. Empty disks and old copies are not adopted, since that would be untrue. | A log overlooks a lost tail after a reboot. The old scenario passed with it. |
+| The interrupted rejoin and adoption | They never met a log that is vouched for. | Each has a twin that does. | The command moves such a log away for a moment. The old tests passed. |
+| The tests of space | All shorten the history. | A new one keeps the default. 400 MB of overwrites may take 600 MB, and under 200 MB after `Compact`. | A compaction frees nothing. |
+| The hand-over in an overload | It allows 600 ms, since the writes that are not refused must wait somewhere. | That stays. A new test models their line, and requires under 25 ms at the successor throughout. | The limit swells while nothing is refused. The old test passed. |
+| `puts_fill_the_disks_and_deletes_empty_them` | It repeats its set-up if the alarm has ended. | A new test disarms 30 times on disks that stay full, with no repeat. | Every eighth `disarm` lets puts in. The old test passed. |
+| `torn-four-of-five` | It takes an early ack mark for a late kill. | A test of the log cuts the power after each of 60 batches. | Some batches are marked before their fsync. `a_power_cut_alone_never_causes_doubt` catches that too. |
+| The sort of large values, and the tests of an unmounted volume in `repair.rs` | Their 90 s included the time for which a node waited for a core. | For the sort and the transfers, the kernel's count of that time is now left out, up to eight minutes in all. | None. Their assertions are unchanged. |
+| A power cut without root | It failed with `EBUSY` if another namespace had copied the mount. | The copy keeps a dead gate, and the disk is mounted again. | Its test fails without the change. |
+| The end-to-end suite's `init` | It outlived a killed suite. | The kernel kills it with the suite. | None. |

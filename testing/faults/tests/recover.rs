@@ -403,21 +403,20 @@ fn a_seed_whose_first_boot_in_its_new_cluster_is_interrupted_keeps_its_state() {
     assert_eq!(outcomes, ["as before", "as after"].into());
 }
 
-#[test]
-fn an_interrupted_rejoin_deletes_nothing_and_forgets_no_vote_and_can_be_run_again() {
-    if !can_mount("a recovery on a faulty disk") {
-        return;
-    }
+fn interrupt_rejoin(machine: &Machine) {
     let run = |machine: &Machine| {
         let dir = machine.dir.path();
         rejoin(&dir.join("data"), &machine.runtime_dir(), |_| {}).unwrap();
     };
     let check = |machine: &Machine| {
-        let started = Machine::with(machine.mount.disk().fork());
-        let (start, last, _store) = started.boot();
-        let is_member = start.identity.disk == OWN;
-        let is_sure = start.identity.doubt.ack_mark().is_none();
-        assert!(!is_member || (start.meta().vote == VOTE && (last == LAST || !is_sure)));
+        let fork = || Machine::with(machine.mount.disk().fork());
+        let [is_member, _] = [fork(), fork().with_memory()].map(|started| {
+            let (start, last, _store) = started.boot();
+            let is_member = start.identity.disk == OWN;
+            let is_sure = start.identity.doubt.ack_mark().is_none();
+            assert!(!is_member || (start.meta().vote == VOTE && (last == LAST || !is_sure)));
+            is_member
+        });
 
         run(machine);
         assert_eq!(machine.waiting(), Some(Waiting::NeedsInit { missing: Vec::new() }));
@@ -428,20 +427,28 @@ fn an_interrupted_rejoin_deletes_nothing_and_forgets_no_vote_and_can_be_run_agai
         assert_eq!(state.position.index.0, APPLIED as u64);
         if is_member { "a member" } else { "no member" }
     };
-    let machine = Machine::stopped();
-    let outcomes = machine.interrupt_everywhere(|| run(&machine), check);
+    let outcomes = machine.interrupt_everywhere(|| run(machine), check);
     assert_eq!(outcomes, ["a member", "no member"].into());
 }
 
 #[test]
-fn an_interrupted_adoption_keeps_the_vote_and_the_doubt_with_the_id_and_can_be_run_again() {
-    if !can_mount("a recovery on a faulty disk") {
-        return;
+fn an_interrupted_rejoin_deletes_nothing_and_forgets_no_vote_and_can_be_run_again() {
+    if can_mount("a recovery on a faulty disk") {
+        interrupt_rejoin(&Machine::stopped());
     }
-    // The move cuts the log short. The adoption repairs it, so only the doubt remembers that.
-    let machine = Machine::stopped();
-    let kept = machine.copy_log_badly();
+}
 
+#[test]
+fn an_interrupted_rejoin_of_a_log_that_is_vouched_for_can_be_run_again() {
+    if can_mount("a recovery on a faulty disk") {
+        let machine = Machine::stopped().with_links_in_memory();
+        assert!(machine.examine().is_vouched_for);
+        interrupt_rejoin(&machine);
+    }
+}
+
+/// `kept` is where the machine's log ends, since a move has cut it short.
+fn interrupt_adoption(machine: &Machine, kept: Position) {
     let is_adopted = |machine: &Machine| {
         let (start, last, _) = machine.boot();
         let (Meta { term, vote, .. }, Identity { disk, has_joined: seated, doubt, .. }) =
@@ -458,6 +465,29 @@ fn an_interrupted_adoption_keeps_the_vote_and_the_doubt_with_the_id_and_can_be_r
     };
     let adopt = || assert_eq!(machine.recovery().adopt().unwrap(), OWN);
     assert_eq!(machine.interrupt_everywhere(adopt, check), ["a copy", "adopted"].into());
+}
+
+/// The adoption repairs the log, so only the doubt remembers that it was cut.
+#[test]
+fn an_interrupted_adoption_keeps_the_vote_and_the_doubt_with_the_id_and_can_be_run_again() {
+    if can_mount("a recovery on a faulty disk") {
+        let machine = Machine::stopped();
+        interrupt_adoption(&machine, machine.copy_log_badly());
+    }
+}
+
+/// The node has run since the move, which is how its operator usually learns that it needs adopting.
+#[test]
+fn an_interrupted_adoption_of_a_log_that_is_vouched_for_can_be_run_again() {
+    if can_mount("a recovery on a faulty disk") {
+        let machine = Machine::stopped();
+        let kept = machine.copy_log_badly();
+        let meta = machine.boot().0.meta();
+        machine.examine().open(meta).unwrap().close().unwrap();
+        let machine = machine.with_links_in_memory();
+        assert!(machine.examine().is_vouched_for);
+        interrupt_adoption(&machine, kept);
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use tidemark_etcd::{Answers, CallError, Client, method, pb};
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually};
+use crate::program::{TIME_LIMIT, assert_says, command, etcdctl, eventually, run};
 
 fn client_of(address: &str) -> Client {
     Client::new(address).with_timeout(TIME_LIMIT)
@@ -122,4 +122,29 @@ async fn history_is_compacted_unasked_once_it_is_older_than_the_retention() {
     for node in &cluster.nodes {
         await_compaction(node, first, second).await;
     }
+}
+
+/// The other tests of space shorten the history. This one leaves it at its default.
+#[tokio::test]
+async fn the_default_history_takes_no_more_than_was_written_and_a_compaction_gives_that_back() {
+    const WRITTEN_MB: u64 = 400;
+    const REST_MB: u64 = 200;
+    let cluster = Cluster::start(1, "").await;
+    let (node, mut revision) = (&cluster.nodes[0], 0);
+    let client = client_of(&node.client);
+    for number in 0..4 * WRITTEN_MB {
+        let (key, value) =
+            (format!("key/{}", number % 2).into(), vec![number as u8; 250_000].into());
+        let put = pb::PutRequest { key, value, ..Default::default() };
+        revision =
+            eventually("a put", async || client.put(&put).await).await.header.unwrap().revision;
+    }
+    let uses_less_than = async |limit_mb: u64| {
+        let said = run(command("du", "-s -B 1000000").arg(&node.data_dir), "").await?;
+        let used_mb: u64 = said.split_whitespace().next().unwrap().parse().unwrap();
+        if used_mb < limit_mb { Ok(()) } else { Err(said) }
+    };
+    eventually("a bounded history", async || uses_less_than(WRITTEN_MB + REST_MB).await).await;
+    compact(&client, revision).await.unwrap();
+    eventually("the space", async || uses_less_than(REST_MB).await).await;
 }

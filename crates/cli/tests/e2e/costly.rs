@@ -50,7 +50,9 @@ async fn a_write_that_sorts_large_values_deposes_nobody() {
     let (mut cluster, client, term) = cluster("").await;
     attack::put_large_values(&client).await.unwrap();
     let leader = connect(&cluster.nodes[cluster.leader().await]);
-    assert!(leader.txn(&attack::sort_large_values(1500)).await.unwrap().succeeded);
+    let (leader, sort) =
+        (leader.with_timeout(Duration::from_hours(1)), attack::sort_large_values(1500));
+    assert!(cluster.within_limit_of_cpu("the sort", leader.txn(&sort)).await.unwrap().succeeded);
     assert_undisturbed(&mut cluster, term).await;
 }
 

@@ -219,6 +219,24 @@ async fn small_values_fill_the_disks_and_deletes_give_the_space_back() {
     puts_fill_the_disks_and_deletes_empty_them(100, 120, 96).await;
 }
 
+/// Nothing here can free enough space to end the alarm, so no attempt is repeated.
+#[tokio::test]
+async fn no_disarm_ends_the_refusal_of_puts_on_disks_that_stay_full() {
+    let Some(Rig { disks, cluster }) = &mut Rig::start(3, 256).await else { return };
+    for disk in &*disks {
+        disk.fill();
+    }
+    for node in &cluster.nodes {
+        await_alarms(node, 3).await;
+        await_refusal(node).await;
+    }
+    for node in cluster.nodes.iter().cycle().take(30) {
+        etcdctl(&node.client, "alarm disarm").await.unwrap();
+        assert!(node.status().await.puts_refused, "`alarm disarm` has ended the refusal");
+        etcdctl(&node.client, "put probe x").await.unwrap_err();
+    }
+}
+
 #[tokio::test]
 async fn a_full_leader_hands_over_and_a_majority_with_room_goes_on() {
     let Some(Rig { disks, cluster }) = &mut Rig::start(3, 256).await else { return };

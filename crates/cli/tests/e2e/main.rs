@@ -57,6 +57,7 @@ mod serving;
 mod slow_leader;
 mod slow_links;
 mod stale_recovery;
+mod starvation;
 mod stock_tools;
 mod stopping;
 mod surroundings;

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use tidemark_cluster::command_that_dies_with_parent;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
@@ -40,7 +41,10 @@ pub fn repository(path: &str) -> PathBuf {
 }
 
 pub fn command(program: impl AsRef<OsStr>, arguments: &str) -> Command {
-    let mut command = Command::new(program);
+    piped(Command::new(program), arguments)
+}
+
+fn piped(mut command: Command, arguments: &str) -> Command {
     command.args(arguments.split_whitespace()).kill_on_drop(true);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     command
@@ -60,8 +64,9 @@ pub async fn copy(from: &Path, to: &Path) {
     run(command("cp", "-a").arg(from).arg(to), "").await.unwrap();
 }
 
+/// It dies with the suite. An `init` that outlived it would reach the next suite's nodes on the same ports.
 pub async fn tidemark(arguments: &str) -> Result<String, String> {
-    run(&mut command(TIDEMARK, arguments), "").await
+    run(&mut piped(command_that_dies_with_parent(TIDEMARK).into(), arguments), "").await
 }
 
 pub async fn init(endpoints: &str, flags: &str) -> Result<String, String> {

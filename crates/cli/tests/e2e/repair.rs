@@ -421,7 +421,9 @@ async fn last_copy_on_an_unmounted_volume(damage: impl Fn(&Cluster, usize)) -> C
 /// Brings that volume back, and waits until every node serves key 3.
 async fn assert_the_volume_heals_all(cluster: &mut Cluster) {
     cluster.nodes[2].mount();
-    cluster.start_all().await;
+    cluster.nodes.iter_mut().filter(|node| !node.is_started()).for_each(Node::start);
+    cluster.await_transfers().await;
+    cluster.leader().await;
     for node in 0..3 {
         cluster.await_value(node, &key(3)).await;
     }
@@ -449,6 +451,7 @@ async fn a_slot_is_not_given_up_while_its_last_copy_is_on_a_volume_that_is_not_m
 async fn a_new_disk_joins_without_a_value_that_only_the_old_one_has_and_that_still_supplies_it() {
     let mut cluster =
         last_copy_on_an_unmounted_volume(|cluster, node| cluster.corrupt(node, &key(3))).await;
+    cluster.await_transfers().await;
     cluster.leader().await;
     for node in &cluster.nodes {
         node.await_status("the loss", |it| it.lost_values == 1).await;

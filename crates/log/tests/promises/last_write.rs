@@ -61,6 +61,31 @@ fn damage_to_an_entry_that_is_only_synced_leaves_an_intent() {
     assert_eq!((undamaged.verdict, undamaged.intent), (Verdict::Clean, None));
 }
 
+/// A mark that reached the disk before its entry would turn a torn write into a loss.
+#[test]
+fn no_batch_is_marked_before_its_fsync_has_ended() {
+    let rig = Rig::new();
+    let mut log = synced_to_11(&rig);
+    let mut last = 11;
+    for batch in 0..60 {
+        if batch % 3 == 0 {
+            log.run_until_idle();
+        }
+        let first = last + 1;
+        last = first + batch % 4;
+        log.submit(Op::Append(entries(first..=last))).unwrap();
+        log.step(Step::Write);
+        log.step(Step::Sync);
+        let cut_off = rig.fork();
+        cut_off.disk.power_loss();
+        let Tail { path, end_offset } = cut_off.inspect().tail.unwrap();
+        assert_eq!(cut_off.inspect().terms.last(), entry(last).position());
+        cut_off.disk.flip_bit(&path, end_offset - 1).unwrap();
+        let found = cut_off.examine().unwrap();
+        assert!(!matches!(found.verdict, Verdict::PossiblyLost { .. }), "batch {batch}: {found:?}");
+    }
+}
+
 #[test]
 fn the_next_batch_carries_the_mark_without_an_fsync_of_its_own() {
     let rig = Rig::new();

@@ -60,6 +60,13 @@ pub(super) struct Gate {
 }
 
 impl Gate {
+    /// An open gate that is as slow as this one.
+    pub(super) fn successor(&self) -> Self {
+        let gate = Self::default();
+        gate.set_sync_time(self.inner.lock().sync_time);
+        gate
+    }
+
     pub(super) fn state(&self) -> GateState {
         self.inner.lock().state
     }

@@ -10,6 +10,7 @@ mod gate;
 mod inodes;
 
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -106,9 +107,15 @@ impl Mount {
 
     /// Loses what was not synced, and mounts what is left afresh. Nothing may be using it.
     pub fn power_cycle(&mut self) -> io::Result<()> {
+        self.abort_connection();
+        self.remount()
+    }
+
+    fn remount(&mut self) -> io::Result<()> {
         self.detach()?;
         self.disk.power_loss();
-        self.release();
+        // The old gate stays dead, for any copy of the old mount.
+        self.gate = Arc::new(self.gate.successor());
         self.attach()
     }
 
@@ -122,19 +129,35 @@ impl Mount {
         Ok(())
     }
 
+    /// A new mount namespace copies every mount, and a copy keeps the FUSE connection alive after we
+    /// have unmounted ours. This ends it for all copies, if we have the privileges.
+    fn abort_connection(&self) {
+        self.fail_waiting();
+        if self.session.is_some() {
+            let _ = unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH);
+        }
+    }
+
     fn detach(&mut self) -> io::Result<()> {
         self.fail_waiting();
-        let Some(session) = self.session.take() else { return Ok(()) };
-        // A new mount namespace copies every mount, and a copy keeps the FUSE connection alive after
-        // we have unmounted ours. Forcing the unmount aborts the connection for all copies. That
-        // takes privileges, and without them the session unmounts in the ordinary way.
-        let _ = unmount(&self.path, UnmountFlags::FORCE | UnmountFlags::DETACH);
-        session.umount_and_join()
+        match self.session.take().map_or(Ok(()), BackgroundSession::umount_and_join) {
+            // Only a copy is left, and nothing passes its gate.
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy && self.is_unmounted() => {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    fn is_unmounted(&self) -> bool {
+        let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+        device(&self.path).is_some_and(|own| self.path.parent().and_then(device) == Some(own))
     }
 }
 
 impl Drop for Mount {
     fn drop(&mut self) {
+        self.abort_connection();
         let _ = self.detach();
     }
 }
@@ -173,7 +196,6 @@ pub fn can_run(what: &str, probe: Result<(), String>) -> bool {
 mod tests {
     use std::fs::{self, File};
     use std::io::Read;
-    use std::os::unix::fs::MetadataExt;
     use std::process::{Command, Stdio};
 
     use super::*;
@@ -223,6 +245,15 @@ mod tests {
 
     #[test]
     fn a_power_cut_does_not_wait_for_a_copy_of_the_mount_in_another_namespace() -> io::Result<()> {
+        beside_a_copy_of_the_mount(Mount::power_cycle)
+    }
+
+    #[test]
+    fn a_power_cut_outlasts_such_a_copy_without_the_privilege_to_abort_it() -> io::Result<()> {
+        beside_a_copy_of_the_mount(Mount::remount)
+    }
+
+    fn beside_a_copy_of_the_mount(cut_power: fn(&mut Mount) -> io::Result<()>) -> io::Result<()> {
         if !can_mount("a power cut") {
             return Ok(());
         }
@@ -234,7 +265,7 @@ mod tests {
         // Without the privilege to make a namespace it exits, and this is an ordinary power cut.
         let _ = bystander.stdout.take().expect("it was piped").read(&mut [0; 16])?;
 
-        let outcome = mount.power_cycle();
+        let outcome = cut_power(&mut mount).and_then(|()| fs::write(dir.path().join("new"), ""));
         // This closes its input, which ends it.
         bystander.wait()?;
         outcome

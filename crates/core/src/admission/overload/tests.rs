@@ -29,8 +29,10 @@ fn tick(limit: &mut WriteLimit, now: u64, open_units: usize) {
 struct Node {
     limit: WriteLimit,
     now: u64,
-    /// How each open write began, and when it will finish.
-    open: VecDeque<(Start, f64)>,
+    /// How each open write began, when it will finish, and when it arrived.
+    open: VecDeque<(Start, f64, u64)>,
+    /// When each write arrived that waits for room. Without a line, none waits.
+    line: Option<VecDeque<u64>>,
     busy_until: f64,
     per_millisecond: f64,
     travel: f64,
@@ -48,10 +50,25 @@ impl Node {
     /// It can serve so many writes in a millisecond, and has been idle but for one write.
     fn new(per_millisecond: f64, travel: f64) -> Self {
         let (limit, open) = (WriteLimit::new(), VecDeque::new());
-        let mut node = Self { limit, now: 0, open, busy_until: 0.0, per_millisecond, travel };
+        let mut node =
+            Self { limit, now: 0, open, line: None, busy_until: 0.0, per_millisecond, travel };
         node.offer(1, 1);
         node.offer(0, 999);
         node
+    }
+
+    fn route(&mut self, arrived: u64) {
+        self.busy_until = self.busy_until.max(self.now as f64) + 1.0 / self.per_millisecond;
+        let start = self.limit.start(self.open.len());
+        self.open.push_back((start, self.busy_until + self.travel, arrived));
+    }
+
+    fn route_line(&mut self) {
+        while self.limit.room(self.open.len()).is_none_or(|room| room.admits(1))
+            && let Some(arrived) = self.line.as_mut().and_then(VecDeque::pop_front)
+        {
+            self.route(arrived);
+        }
     }
 
     fn offer(&mut self, per_millisecond: usize, milliseconds: u64) -> Outcome {
@@ -59,21 +76,22 @@ impl Node {
         for _ in 0..milliseconds {
             self.now += 1;
             let now = self.now;
-            while let Some((start, _)) = self.open.pop_front_if(|it| it.1 <= now as f64) {
-                succeed(&mut self.limit, start, now, 1);
+            while let Some((start, _, arrived)) = self.open.pop_front_if(|it| it.1 <= now as f64) {
+                self.limit.set_clock(millis(now));
+                self.limit.note_success(Success { arrived_at: millis(arrived), start, units: 1 });
                 self.limit.set_committed(self.limit.committed + 1);
                 outcome.served += 1;
                 outcome.slowest = outcome.slowest.max(now - start.at.as_millis() as u64);
             }
+            self.route_line();
             for _ in 0..per_millisecond {
-                if admits(&mut self.limit, now, self.open.len(), 1) {
-                    self.busy_until = self.busy_until.max(now as f64) + 1.0 / self.per_millisecond;
-                    self.open.push_back((
-                        self.limit.start(self.open.len()),
-                        self.busy_until + self.travel,
-                    ));
-                } else {
+                if !admits(&mut self.limit, now, self.open.len(), 1) {
                     outcome.refused += 1;
+                } else if let Some(line) = &mut self.line {
+                    line.push_back(now);
+                    self.route_line();
+                } else {
+                    self.route(now);
                 }
             }
             if now.is_multiple_of(25) {
@@ -403,6 +421,19 @@ fn the_limit_outlasts_a_change_of_leader_and_a_successor_that_is_no_better_is_sh
     // The successor may be better, so the writes queue until they have shown that it is not.
     assert!(node.offer(2, 1500).slowest < 600);
     assert!(node.offer(2, 4000).slowest < 25);
+}
+
+/// The writes that are not refused meanwhile wait at their own node, where they jam no link.
+#[test]
+fn after_a_hand_over_in_an_overload_no_write_ever_queues_for_long_at_the_successor() {
+    let mut node = Node::new(1.0, 2.0);
+    node.offer(2, 4000);
+    node.line = Some(VecDeque::new());
+    node.limit.set_leader(None);
+    node.limit.set_leader(Some(Term(1)));
+    let outcome = node.offer(2, 5500);
+    assert!(outcome.slowest < 25 && outcome.served > 5200, "{outcome:?}");
+    assert!(node.line.is_some_and(|line| line.is_empty()), "writes still wait");
 }
 
 /// The nodes begin with different ideas of the usual latency.

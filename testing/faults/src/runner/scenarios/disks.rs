@@ -284,7 +284,9 @@ fn forgetful_meets_two_behind(harness: &mut Harness, damage: Damage) -> Result<(
     harness.expect_service()?;
     harness.wait(200..800)?;
     harness.kill(&[a, b, forgetful])?;
-    if harness.rng.bool() {
+    let member = harness.run.monitor.reports().views[forgetful].member;
+    let has_rebooted = harness.rng.bool();
+    if has_rebooted {
         harness.lose_runtime_dir(forgetful)?;
     }
     if Damage::TAILS.contains(&damage) && harness.rng.bool() {
@@ -301,8 +303,22 @@ fn forgetful_meets_two_behind(harness: &mut Harness, damage: Damage) -> Result<(
         harness.reset_connections(node);
     }
     harness.restore_network();
+    let since = harness.run.clock.now();
     harness.start(&[forgetful])?;
-    harness.wait(2000..3000)
+    harness.wait(2000..3000)?;
+
+    // So far the reboot alone may have made the three wait. An operator can truly say of a damaged
+    // disk that it is the latest copy, and then only its doubt holds it back.
+    if has_rebooted && Damage::TAILS.contains(&damage) {
+        let view = |harness: &Harness| harness.run.monitor.reports().views[forgetful].clone();
+        let has_reported = harness.until(SERVICE_LIMIT, |it| view(it).at > since)?;
+        // A disk that has given up its id waits for that reason, and not for its reboot.
+        if has_reported && view(harness).member == member {
+            adopt_rebooted(harness, &[forgetful])?;
+            harness.wait(2000..3000)?;
+        }
+    }
+    Ok(())
 }
 
 /// Four nodes commit writes, and lose power. The last write is damaged on two
