@@ -8,7 +8,7 @@ use etcd_client::{
 use crate::backup::back_up;
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{eventually, within_limit};
+use crate::program::{assert_says, eventually, within_limit};
 
 fn key(number: usize) -> String {
     format!("voyage/7/slot-{number:07}")
@@ -118,4 +118,53 @@ async fn a_large_delete_survives_a_backup_a_lost_leader_a_transfer_and_a_recover
         assert_eq!(count(node, 0).await, 5);
     }
     assert_eq!(count(&new.nodes[0], 0).await, 2 * PART + 5);
+}
+
+/// One transaction opens them all at once, and lists the keys before any sweep. The crash follows at once.
+#[tokio::test]
+async fn the_most_unswept_deletes_survive_a_crash_and_a_transfer_and_one_more_deletes_nothing() {
+    const OPEN_MAX: usize = 256;
+    const PART: usize = 100;
+    let mut cluster = Cluster::start(3, "--election-timeout 2s").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let keys = (OPEN_MAX + 1) * PART;
+    book(&mut client, keys, "booked", 0).await;
+    // Each part keeps its last key.
+    let deletes = |parts| {
+        let delete = |part| {
+            let range = DeleteOptions::new().with_range(key((part + 1) * PART - 1));
+            TxnOp::delete(key(part * PART), Some(range))
+        };
+        let all: Vec<_> = (0..parts).map(delete).collect();
+        let nested = all.chunks(16).map(|some| TxnOp::txn(Txn::new().and_then(some)));
+        let list = TxnOp::get("voyage/", Some(GetOptions::new().with_prefix()));
+        Txn::new().and_then(nested.chain([list]).collect::<Vec<_>>())
+    };
+    assert_says(
+        &client.txn(deletes(OPEN_MAX + 1)).await.map(drop).unwrap_err().to_string(),
+        "changes too much",
+    );
+    assert_eq!(count(&cluster.nodes[0], 0).await, keys);
+
+    let reply = client.txn(deletes(OPEN_MAX)).await.unwrap();
+    let Some(TxnOpResponse::Get(left)) = reply.op_responses().pop() else { panic!("no list") };
+    assert_eq!(left.kvs().len(), OPEN_MAX + PART);
+    let again = (OPEN_MAX - 1) * PART;
+    client.put(key(again), "again", None).await.unwrap();
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    cluster.nodes[2].wipe();
+    cluster.start_all().await;
+    for node in &cluster.nodes {
+        assert_eq!(count(node, 0).await, OPEN_MAX + PART + 1);
+        let mut client = node.connect().await;
+        let list = async || client.get("voyage/", Some(GetOptions::new().with_prefix())).await;
+        let listed = eventually("the keys", list).await;
+        let kept =
+            (0..keys).filter(|&it| it % PART == PART - 1 || it == again || it / PART == OPEN_MAX);
+        assert!(
+            listed.kvs().iter().map(|it| it.key_str().unwrap()).eq(kept.map(key)),
+            "on {}",
+            node.name
+        );
+    }
 }

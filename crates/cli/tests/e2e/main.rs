@@ -14,6 +14,7 @@ mod sales;
 
 mod addresses;
 mod backup;
+mod backup_power;
 mod bad_input;
 mod by_value;
 mod catch_up;
@@ -41,6 +42,7 @@ mod locks;
 mod manual;
 mod many_files;
 mod members;
+mod mends;
 mod observability;
 mod patroni;
 mod programs;
