@@ -12,7 +12,7 @@ faults: build
 	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4
 	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4 --scenario old-majority-wakes,tables-rot-everywhere --out out/faults-extra
 
-# Every scenario in both modes at 40,000 writes/s. It needs 12 idle cores and 45 GB, because the
+# Every scenario in both modes at 40,000 writes/s. It needs 12 idle cores and 50 GB, because the
 # runner holds the five disks in memory. A cluster is judged and replaced once it has PEAK_WRITES.
 faults-peak: build
 	$(FAULTS) run --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --cluster-writes $(PEAK_WRITES) --out out/faults-peak
