@@ -40,7 +40,7 @@ impl MissingSpans {
     pub const ROW: (Table, &[u8]) = (Table::Auth, b"missing-spans");
 
     /// Reads that row. One that cannot be decoded may have covered any key.
-    pub(crate) fn of_row(value: Option<&[u8]>) -> Self {
+    pub fn of_row(value: Option<&[u8]>) -> Self {
         Self::decode(value.unwrap_or_default())
             .unwrap_or_else(|_| Self::from_iter([Span::From(b"")]))
     }

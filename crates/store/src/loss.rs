@@ -11,7 +11,7 @@ use prost::Message;
 use tidemark_kv::{Content, Meta, MissingSpans, Span, Table, ValueId, Write};
 use tidemark_log::Index;
 
-use crate::error::StoreError;
+use crate::error::{At, StoreError};
 use crate::rocks::Records;
 use crate::rocks::layout::{self, Gap, ROW, may_hold_rows_of};
 
@@ -65,6 +65,26 @@ impl KeySpan {
 pub(crate) fn recorded_gaps(records: &dyn Records) -> Result<Vec<Gap>, StoreError> {
     let gaps = records.find(layout::GAPS_KEY)?;
     Ok(gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default())
+}
+
+/// The spans that the cluster of these records refuses, since nobody has released them after an earlier rescue.
+pub(crate) fn unreleased_spans(records: &dyn Records) -> Result<Vec<KeySpan>, StoreError> {
+    let [key, _] = layout::span_list_keys();
+    let found = match records.as_db() {
+        Some(db) => db.get(&key).at(records.path())?.map(Box::from),
+        None => records.find(&key)?,
+    };
+    let Some(record) = found.map(|value| (key, value)) else { return Ok(Vec::new()) };
+    let with_both_ends = |span: Span<'_>| {
+        let last = match span {
+            Span::Key(key) => Some(key),
+            Span::Between(_, end) => Some(end.strip_suffix(b"\0").unwrap_or(end)),
+            Span::From(_) => None,
+        };
+        let first = Bytes::copy_from_slice(span.start());
+        KeySpan { first, last: last.map(Bytes::copy_from_slice), is_for_large_deletes: false }
+    };
+    Ok(MissingSpans::of_row(records.row(&record)?.value).iter().map(with_both_ends).collect())
 }
 
 /// The write by which the entry at `index` adds the keys of `gaps` to the spans that are refused `already`.

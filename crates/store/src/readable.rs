@@ -35,7 +35,7 @@ use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{StoreError, twice};
 use crate::format::{format_like, raise_format_file};
-use crate::loss::{KeySpan, LostValue, recorded_gaps};
+use crate::loss::{KeySpan, LostValue, recorded_gaps, unreleased_spans};
 use crate::parallel::{THREADS_MAX, fold_in_parallel};
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{self, BLOB_TOMBSTONE, Gap, OTHER_ROW, ROW, may_hold_rows_of};
@@ -389,6 +389,11 @@ impl ReadableState {
     /// The spans in which rows could not be read, now or by an earlier rescue.
     pub fn missing_spans(&self) -> Vec<KeySpan> {
         KeySpan::all_of(&self.all_gaps())
+    }
+
+    /// The spans that its cluster refused already. If their list is lost, [`Self::missing_spans`] has all keys.
+    pub fn unreleased_spans(&self) -> Vec<KeySpan> {
+        unreleased_spans(self.records()).unwrap_or_default()
     }
 
     /// Whether a rescue drops all users and roles, and refuses everybody but the operator.

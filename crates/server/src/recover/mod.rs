@@ -255,7 +255,7 @@ impl Preview {
     pub fn consent_needed(&self) -> Consent {
         let is_in_doubt = self.reached().is_some() || self.is_origin_in_doubt();
         let after = is_in_doubt.then_some(self.seed.last.index);
-        Consent { after, missing_spans: self.remains.missing_spans().len() }
+        Consent { after, missing_spans: self.remains.refused_spans().len() }
     }
 
     /// Whether the disk cannot say whose state it has, and the operator has yet to accept that. A seed that ends
@@ -394,7 +394,7 @@ impl Preview {
                 "Some leases may be unreadable. Each gets the longest TTL that it can have had, or is gone if nothing names it."
             )?;
         }
-        let spans = self.remains.missing_spans();
+        let spans = self.remains.refused_spans();
         if !spans.is_empty() {
             writeln!(
                 f,

@@ -461,6 +461,12 @@ impl Remains {
     pub fn missing_spans(&self) -> Vec<KeySpan> {
         self.state.as_ref().map(ReadableState::missing_spans).unwrap_or_default()
     }
+
+    /// All spans that the new cluster will refuse. Those that were never released are among them.
+    pub fn refused_spans(&self) -> Vec<KeySpan> {
+        let unreleased = self.state.as_ref().map(ReadableState::unreleased_spans);
+        [self.missing_spans(), unreleased.unwrap_or_default()].concat()
+    }
 }
 
 /// Whether a hash proves the entry that `salvage` has made of the bad record at `index`, and has written to `log`.

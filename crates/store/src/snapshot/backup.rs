@@ -20,7 +20,7 @@ use crate::database::{ReadOnlyDatabase, open_rows};
 use crate::directory::StateDirectory;
 use crate::durable;
 use crate::error::{At, StoreError};
-use crate::loss::{KeySpan, LostValue, recorded_gaps};
+use crate::loss::{KeySpan, LostValue, recorded_gaps, unreleased_spans};
 use crate::readable::ReadableState;
 use crate::rocks::layout::row_key;
 use crate::rocks::options::block_cache;
@@ -156,7 +156,8 @@ impl Backup {
 
     /// The spans of keys in which rows could not be read when it was made, or before.
     pub fn missing_spans(&self) -> Result<Vec<KeySpan>, StoreError> {
-        Ok(KeySpan::all_of(&recorded_gaps(&self.rows()?)?))
+        let rows = self.rows()?;
+        Ok([KeySpan::all_of(&recorded_gaps(&rows)?), unreleased_spans(&rows)?].concat())
     }
 
     /// Whether it comes from a rescue that has [dropped all users and roles](ReadableState::loses_users).

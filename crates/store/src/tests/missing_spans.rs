@@ -100,3 +100,14 @@ fn a_lost_table_that_changed_no_key_leaves_no_span() {
         assert!(spans.iter().any(|it| it.contains(b"slot/00001")), "{spans:?}");
     }
 }
+
+#[test]
+fn a_backup_and_a_stopped_state_name_the_spans_that_were_never_released() {
+    let (readable, state) = rescue(sold_slots().1.path(), |table| flip(table, 5000));
+    let (spans, store) = (readable.missing_spans(), begin_cluster(state.path(), 5000));
+    assert_eq!(spans.len(), 1);
+    let backup = store.into_backup().unwrap();
+    assert_eq!(backup.missing_spans().unwrap(), spans);
+    let stopped = ReadableState::read(backup.path(), &[], &mut drop).unwrap();
+    assert_eq!(stopped.unreleased_spans(), spans);
+}
