@@ -934,7 +934,10 @@ impl BlobStore {
             let (values, mut bytes) = (file.open_values().unwrap(), Vec::new());
             for slot in file.slots().unwrap() {
                 // A value that is corrupt already stays so.
-                let value = file.read_run(&*values, &[slot]).ok().and_then(|mut it| it.next());
+                let value = match file.read_run(&*values, &[slot]) {
+                    Err(StoreError::Damaged { detail, .. }) if detail.contains("checksum") => None,
+                    read => read.unwrap().next(),
+                };
                 let check = value.map_or(0, |value| crc(slot.id, &value));
                 Slot::with_check(slot.id, slot.offset, slot.len, check).encode(&mut bytes);
                 bytes.truncate(bytes.len() - SLOT_BYTES + slot_bytes);
@@ -980,6 +983,26 @@ fn old_slots_become_those_of_the_peers_whatever_damage_or_power_cut_the_conversi
             assert_eq!(cluster.node(0).checks(), cluster.node(1).checks());
         }
     }
+}
+
+/// A known issue. Its CRC would also match another value, so no copy is believed.
+#[test]
+#[should_panic(expected = "the good copy is refused")]
+fn a_value_that_was_corrupt_everywhere_during_its_conversion_is_served_once_a_good_copy_turns_up() {
+    let cluster = Cluster::filled();
+    for number in 0..NODES {
+        let (values, offset, _) = cluster.node(number).place(value(3));
+        cluster.node(number).blobs.downgrade();
+        cluster.node(number).disk.flip_bit(&values, offset).unwrap();
+        cluster.restart(number);
+        cluster.node(number).blobs.upgrade().unwrap();
+    }
+    assert_eq!(cluster.node(0).refused(), [value(3)]);
+    let (values, offset, _) = cluster.node(1).place(value(3));
+    let (_, good) =
+        blobs_of(&cluster.model.state).into_iter().find(|it| it.0.value_id() == value(3)).unwrap();
+    cluster.node(1).disk.overwrite(&values, offset, &good).unwrap();
+    assert_eq!(cluster.node(0).refused(), [], "the good copy is refused");
 }
 
 /// Node 0 has lost a slot, and node 1 cannot convert its file.

@@ -229,6 +229,36 @@ pub(super) fn all_rows_are_the_donors(seed: u64) {
     cluster.assert_nothing_leaks(0..1);
 }
 
+/// Nearly all ranges are equal at both ends, and the others differ by one row. The receiver's may be of another history.
+pub(super) fn a_few_differing_rows_are_found(seed: u64) {
+    const KEYS: usize = 4000;
+    let (cluster, mut rng) =
+        (with_old_tables_of([16_000, 56_000], seed, KEYS), Rng::with_seed(seed));
+    let is_forked = seed % 2 == 1;
+    if is_forked {
+        let mut ledger = cluster.ledger.lock();
+        let mut fork =
+            Serial { state: ledger.state.clone(), log: ledger.log.clone(), ..Serial::default() };
+        let sold = key(rng.usize(..KEYS) | 1);
+        fork.run(&put(sold.clone(), "alice")).unwrap();
+        ledger.run(&put(sold, "carol")).unwrap();
+        let node = &cluster.nodes[0];
+        node.store().apply(&fork.log[node.applied()..]).unwrap();
+        node.store().snapshot_and_wait().unwrap();
+    }
+    for _ in 0..rng.usize(1..4) {
+        let number = rng.usize(..KEYS);
+        match rng.u8(..3) {
+            0 => put_keys(&cluster, number..=number, [8, 200][rng.usize(..2)]),
+            _ => delete(&cluster, number..number + 1),
+        }
+        cluster.put([KEYS + 1], 1..2);
+        compact(&cluster, rng.usize(..2), number..number + 1);
+    }
+    assert_eq!(cluster.install(0, &cluster.wire(&[1])).table_bytes > 0, is_forked);
+    assert!(shared_records(&cluster.nodes[0]) == shared_records(&cluster.nodes[1]));
+}
+
 /// A tenth of the keys are long, and some of those have the most bytes that a key may have.
 fn write_anything(cluster: &Cluster, rng: &mut Rng, keys: usize) {
     let name = |number: usize| {

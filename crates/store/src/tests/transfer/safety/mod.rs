@@ -215,6 +215,7 @@ fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_its_old_vi
 #[test]
 fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_the_rows_after_a_return() {
     run_seeds(super::returns::all_rows_are_the_donors);
+    run_seeds(super::returns::a_few_differing_rows_are_found);
 }
 
 fn run_seeds(run: fn(u64)) {
