@@ -5,9 +5,9 @@ These notes are model-labelled. They come from reading the code, and are untried
 ## Healing
 
 - **No database says how far it has applied.** [A mend](bugs/no-database-opened.md) then has no row that is proved current. If each table's properties repeated the progress, as they do the clears, one bad block would not do that.
+  That alone would not pass the test: the lost block also has the membership and the table's highest rows, so every member's gap covers the same keys, and none can give that page. Only the logs have them.
   A lost newest table would still. The state before it could serve, if neither the collector nor the log has gone beyond that.
 
-- **A return from a donor that has lost a row.** While the donor's history covers the absence, a row that it has really deleted has an undo record, and a lost one has none. A tester saw those records outlive the log. Beyond the history, nothing tells the two apart.
 
 ## Histories
 
@@ -31,10 +31,10 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 None of these was attempted.
 
-- **One peer's wrong last copy.** A read that has lost its slot does not get the hash in its row. `BlobRead` would have to carry it, and a peer's list of slots would have to be compared with the rows. For a row without a hash,
+- **One peer's wrong last copy.** For a row without a hash,
   a `.values` file that passes its checksum and lacks the peer's bytes would refute them. If that file is damaged too, nothing tells a wrong last copy from a right one.
 - **A second recovery on slow clocks.** Refusing a clock that is behind the seed's data would not catch it: the seed is older than both recoveries, and knows nothing of the first. It would also keep a cluster that once had a fast clock from ever being recovered.
-- **A value of state format 2 that was damaged everywhere** gives an error, and has no test. Believing its CRC [gave wrong values](bugs/a-backup-took-another-buyers-record-from-its-base.md).
+- **A value of state format 2 that was damaged everywhere** gives an error. Believing its CRC [gave wrong values](bugs/a-backup-took-another-buyers-record-from-its-base.md).
 
 ## Load
 

@@ -20,3 +20,8 @@ An installation deletes the old state, so a node waits for ever if that might ho
 
 **An attempt was undone** (fcce1c21). After two tries, the node set the old state aside by hard links, and went on. A tester showed that every node then called the value lost, and that a backup ended without it,
 because an unreadable copy that is set aside counts as lacking. It should count as unreadable for the peers, but not for the node's own fetch.
+
+**[A second attempt](a-read-error-made-a-value-lost.patch) did not land.** It links only the blob files that may have the value into `aside.unread`, and then writes a hole. The node's answers to its peers and its own repairs both look there.
+Its own test passed: the node returned, nobody called the value lost, and both members had it once the file could be read. But two fault tests failed.
+`a_transfer_keeps_an_own_copy_that_it_cannot_read_for_now_although_the_donor_calls_it_lost` requires the fetch to fail. In `a_transfer_keeps_a_fetched_last_copy_that_it_cannot_read_for_now`, the installed state could not read the value, and we did not find out why.
+A case on real processes, with `EIO` for the value's sector, passed without the patch too, and so proved nothing.
