@@ -269,7 +269,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | What | Verdict | Evidence |
 |---|---|---|
 | `Observe` skipped a leader | Fixed | `an_observer_skips_no_leader_after_a_large_delete` |
-| `Status` names two leaders of one term | Open | *Tried here,* and it does: `status-names-two-leaders-of-one-term` |
+| `Status` names two leaders of one term | Fixed | *Tried here,* and it does: `status-names-two-leaders-of-one-term` |
 | `prev_kv` is wrong for a key that one transaction puts and deletes | Fixed | [It is etcd's](bugs/watches-differed-from-etcds.md) |
 | About 45 writes got `UNKNOWN` early | Not tried | They were not traced. [One cause of such answers](bugs/a-small-follower-lost-track-of-its-writes.md) is fixed |
 
@@ -341,7 +341,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A stopping node leaves keys in a lock's queue | Fixed | [It waits for its contenders](bugs/a-stopping-node-left-keys-in-a-queue.md) |
 | Leases with many keys end later than in 0.1 | Fixed | [Batches are sized by their keys](bugs/leases-with-many-keys-ended-late.md) |
 | A power cut may empty the record of a volume | Fixed | `a_record_is_never_overwritten_in_place` |
-| A missing bind mount goes unnoticed | Open | *Tried here,* and a slot was sold twice: `init-without-bind-mounts` |
+| A missing bind mount goes unnoticed | Fixed | *Tried here,* and a slot was sold twice: `init-without-bind-mounts` |
 | A stopped voter's removal escapes the count of copies | Fixed | [It was real](bugs/removals-left-one-copy-of-the-state.md) |
 | Under raft-rs, an emptied member and an unstarted founder elect each other | Open | *Tried here,* and a slot was sold twice: `raft-rs-emptied-member-meets-a-new-founder`. [They look like two founders](decisions/240-unconfirmed-members-under-raft-rs.md) |
 | A follower serves no serializable read after a refusal | Deliberate | Otherwise it [could go back in time](bugs/a-follower-went-back-in-time.md) |
@@ -366,7 +366,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | What | Verdict | Evidence |
 |---|---|---|
 | A successor under a new members' authority halts no old node | Open | *Tried here,* and it halts none: `successor-with-a-new-authority` |
-| Replacing 128 users' hashes may exceed one entry | Open | *Tried here:* none is replaced, and nothing says so. See `many-roles-keep-their-users-hashes` |
+| Replacing 128 users' hashes may exceed one entry | Fixed | *Tried here:* none was replaced. See `many-roles-keep-their-users-hashes` |
 
 ## Documents: contradictions and dropped promises
 

@@ -33,6 +33,9 @@ pub struct Status {
     pub leader: Option<u64>,
     /// The highest term that it has made durable.
     pub term: u64,
+    /// Whether it has entered a later term than that.
+    #[serde(skip)]
+    pub is_saving_term: bool,
     /// The oldest entry still in its log.
     pub first_index: u64,
     /// The last entry that its log has written, whether or not it has been synced.
@@ -119,6 +122,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// The leader of [`Self::term`], if it is known. [`Self::leader`] may lead a later one.
+    pub fn leader_of_term(&self) -> Option<u64> {
+        self.leader.filter(|_| !self.is_saving_term)
+    }
+
     /// Fills in what the replica knows. The fields that come from the command line or describe the
     /// disk keep their defaults, for the host to set.
     pub fn of(replica: &Replica) -> Self {
@@ -147,6 +155,7 @@ impl Status {
             role: Role::of(replica, me),
             leader: replica.leader().map(|leader| leader.public_id().0),
             term: progress.durable_term.0,
+            is_saving_term: replica.term() > progress.durable_term,
             first_index: progress.trimmed.0 + 1,
             written_index: progress.written.0,
             last_entry_term: progress.last_term.0,

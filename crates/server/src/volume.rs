@@ -15,8 +15,9 @@ use crate::config::Config;
 /// The files that say at which mount point a node has last found its log.
 pub(crate) struct VolumeRecords {
     files: Vec<PathBuf>,
-    /// The mount point now.
-    mount_point: PathBuf,
+    /// The present tops of its file system and of its mount. Only the second shows a bind mount within one file system.
+    /// But systemd binds a service's folders onto themselves, whether or not their volume is there.
+    mount_points: [PathBuf; 2],
 }
 
 impl VolumeRecords {
@@ -26,14 +27,16 @@ impl VolumeRecords {
         let name = format!("volume-{:016x}", crate::host::hash(log_dir.as_os_str().as_bytes()));
         let dirs = lasting_dir().into_iter().chain([config.runtime_dir.clone()]);
         let files = dirs.map(|dir| dir.join(&name)).collect();
-        Some(Self { files, mount_point: mount_point(&log_dir)? })
+        let mount_points = [mount_point(&log_dir, device)?, mount_point(&log_dir, mount_id)?];
+        Some(Self { files, mount_points })
     }
 
     /// What to tell the operator, if the log was on a volume that is not mounted now.
     pub fn missing_volume(&self) -> Option<String> {
-        let lies_below =
-            |it: &String| Path::new(it).ancestors().skip(1).any(|it| it == self.mount_point);
-        let volume = self.files.iter().flat_map(fs::read_to_string).find(lies_below)?;
+        let records: Vec<String> = self.files.iter().flat_map(fs::read_to_string).collect();
+        let mut pairs = records.iter().flat_map(|it| it.split('\0').zip(&self.mount_points));
+        let (volume, _) =
+            pairs.find(|(then, now)| Path::new(then).ancestors().skip(1).any(|it| it == *now))?;
         let files: Vec<_> = self.files.iter().map(|it| it.to_string_lossy()).collect();
         Some(format!(
             "this node's log was on a volume at {volume}, which is not mounted. Stop the node and \
@@ -44,8 +47,10 @@ impl VolumeRecords {
 
     /// Records the present volume. A place that cannot be written is left out, since the node works without it.
     pub fn save(&self) {
-        for file in self.files.iter().filter(|_| self.mount_point.parent().is_some()) {
-            if let Err(error) = replace(file, self.mount_point.as_os_str().as_bytes()) {
+        let is_on_a_volume = self.mount_points.iter().any(|it| it.parent().is_some());
+        let record = self.mount_points.each_ref().map(|it| it.as_os_str().as_bytes()).join(&0);
+        for file in self.files.iter().filter(|_| is_on_a_volume) {
+            if let Err(error) = replace(file, &record) {
                 tracing::info!("the log's volume is not recorded in {}: {error}", file.display());
             }
         }
@@ -75,12 +80,29 @@ fn lasting_dir() -> Option<PathBuf> {
     given("CACHE_DIRECTORY").or(users.map(|it| it.join("tidemark")))
 }
 
-/// The top of the file system on which `dir` is, or would be created.
-fn mount_point(dir: &Path) -> Option<PathBuf> {
+/// Tells on which file system or mount a path is.
+type Identify = fn(&Path) -> Option<u64>;
+
+fn device(path: &Path) -> Option<u64> {
+    fs::metadata(path).ok().map(|it| it.dev())
+}
+
+#[cfg(target_os = "linux")]
+fn mount_id(path: &Path) -> Option<u64> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+    statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok().map(|it| it.stx_mnt_id)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn mount_id(_: &Path) -> Option<u64> {
+    None
+}
+
+/// The top of the file system or mount on which `dir` is, or would be created.
+fn mount_point(dir: &Path, identify: Identify) -> Option<PathBuf> {
     let existing = dir.ancestors().find_map(|it| it.canonicalize().ok())?;
-    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
-    let own = device(&existing);
-    existing.ancestors().take_while(|it| device(it) == own).last().map(Path::to_owned)
+    let own = identify(&existing);
+    existing.ancestors().take_while(|it| identify(it) == own).last().map(Path::to_owned)
 }
 
 #[cfg(test)]
@@ -91,7 +113,10 @@ mod tests {
     fn a_volume_is_missing_only_if_the_log_is_now_on_a_file_system_above_it() {
         let dir = tempfile::tempdir().unwrap();
         let files = vec![dir.path().join("lasting/record"), dir.path().join("runtime/record")];
-        let on = |path: &str| VolumeRecords { files: files.clone(), mount_point: path.into() };
+        let on = |path: &str| VolumeRecords {
+            files: files.clone(),
+            mount_points: [path.into(), path.into()],
+        };
         assert_eq!(on("/").missing_volume(), None, "the first day");
         on("/srv/ledger").save();
         fs::remove_file(&files[1]).unwrap();
@@ -103,18 +128,39 @@ mod tests {
     }
 
     #[test]
+    fn a_missing_bind_mount_is_noticed_and_a_present_one_hides_no_missing_volume() {
+        let dir = tempfile::tempdir().unwrap();
+        let on = |tops: [&str; 2]| VolumeRecords {
+            files: vec![dir.path().join("record")],
+            mount_points: tops.map(PathBuf::from),
+        };
+        on(["/", "/srv/ledger"]).save();
+        assert!(on(["/", "/"]).missing_volume().is_some());
+        on(["/srv/ledger", "/srv/ledger"]).save();
+        assert!(on(["/", "/srv/ledger"]).missing_volume().is_some());
+    }
+
+    #[test]
     fn a_record_is_never_overwritten_in_place() {
         let dir = tempfile::tempdir().unwrap();
         let (file, old) = (dir.path().join("record"), dir.path().join("old"));
-        let on = |path: &str| VolumeRecords { files: vec![file.clone()], mount_point: path.into() };
+        let on = |path: &str| VolumeRecords {
+            files: vec![file.clone()],
+            mount_points: [path.into(), path.into()],
+        };
         on("/srv/a").save();
         fs::hard_link(&file, &old).unwrap();
         on("/srv/b").save();
-        assert_eq!([&old, &file].map(|it| fs::read_to_string(it).unwrap()), ["/srv/a", "/srv/b"]);
+        assert_eq!(
+            [&old, &file].map(|it| fs::read_to_string(it).unwrap()),
+            ["/srv/a\0/srv/a", "/srv/b\0/srv/b"]
+        );
     }
 
     #[test]
     fn a_folder_that_does_not_exist_is_on_the_file_system_of_its_parents() {
-        assert_eq!(mount_point(Path::new("/proc/self/no/log")), Some("/proc".into()));
+        for identify in [device, mount_id] {
+            assert_eq!(mount_point(Path::new("/proc/self/no/log"), identify), Some("/proc".into()));
+        }
     }
 }

@@ -199,6 +199,28 @@ fn a_replaced_hash_keeps_its_password_and_its_live_tokens_but_makes_no_others() 
 }
 
 #[test]
+fn hashes_are_replaced_although_their_users_have_more_roles_than_one_entry_holds() {
+    let mut model = Serial::default();
+    let roles: Vec<String> =
+        (0..ENTRY_BYTES_MAX / 100_000 + 1).map(|it| format!("{it:1000}")).collect();
+    for role in &roles {
+        model.run(&change(Action::RoleAdd, "", role)).unwrap();
+    }
+    for user in (0..128).map(|it| it.to_string()) {
+        model.run(&change(Action::UserAdd, &user, "")).unwrap();
+        for role in &roles {
+            model.run(&change(Action::UserGrantRole, &user, role)).unwrap();
+        }
+    }
+    let replace = Change::new(Action::ReplaceHashes, "", "");
+    let replace = Request::Command(Command::ChangeUsers(replace)).by(Principal::operator());
+    let first = model.next_index();
+    model.run(&replace).unwrap();
+    model.run(&replace).unwrap();
+    assert_eq!(model.next_index(), first + 2);
+}
+
+#[test]
 fn an_application_cannot_make_itself_root_while_users_are_off() {
     let application = Principal::named("app".into());
     for principal in

@@ -247,3 +247,19 @@ fn a_member_that_nobody_answers_at_its_new_address_says_that_it_has_moved() {
         world.restart(&[moved], Stop::Clean, &[])
     });
 }
+
+#[test]
+fn a_follower_whose_log_hangs_names_no_second_leader_of_its_term() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [old, hung, ..] = world.come_to_rest::<5>()?;
+        let before = Status::of(world.node(hung));
+        assert_eq!(before.leader_of_term(), before.leader);
+        world.machines[hung].io.hang(crate::machine::Io::Log, super::scenario::LONG);
+        world.switch_off(&[old])?;
+        world.run_for(2 * A_WHILE)?;
+        let after = Status::of(world.node(hung));
+        assert!(after.leader.is_some() && after.leader != before.leader);
+        assert_eq!((after.term, after.leader_of_term()), (before.term, None));
+        Ok(())
+    });
+}

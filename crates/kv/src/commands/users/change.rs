@@ -21,6 +21,8 @@ use crate::table::Table;
 
 /// How many hashes one entry replaces.
 const REPLACED_MAX: usize = 128;
+/// How many bytes of rows it rewrites, unless its first row has more.
+const REPLACED_BYTES_MAX: usize = 256 << 10;
 
 /// What a [`Change`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enumeration)]
@@ -73,7 +75,7 @@ fn remove(key: &str) -> Vec<Edit> {
 }
 
 fn replace_hashes(keys: &impl Keys, epoch: u64, expiries: &[u64]) -> Result<Vec<Edit>, Refusal> {
-    let mut edits = Vec::new();
+    let (mut edits, mut bytes) = (Vec::new(), 0);
     keys.scan(Table::Auth, USERS, &mut |row| {
         let mut user: UserRow = decoded(&row.load(keys)?)?;
         if verifier::is_bare_hash(&user.hash) && edits.len() < REPLACED_MAX {
@@ -84,7 +86,10 @@ fn replace_hashes(keys: &impl Keys, epoch: u64, expiries: &[u64]) -> Result<Vec<
             };
             user.earlier_tokens = expiries.iter().filter_map(fingerprint).flatten().collect();
             user.hash = verifier::of(&user.hash);
-            edits.push((Bytes::copy_from_slice(row.key), Some(user.encode_to_vec())));
+            bytes += row.key.len() + user.encoded_len();
+            if edits.is_empty() || bytes <= REPLACED_BYTES_MAX {
+                edits.push((Bytes::copy_from_slice(row.key), Some(user.encode_to_vec())));
+            }
         }
         Ok(())
     })?;

@@ -50,7 +50,7 @@ fn status(service: &Service) -> pb::StatusResponse {
         version: API_VERSION.to_owned(),
         db_size: (status.state_bytes + status.state_unwritten_bytes).cast_signed(),
         db_size_in_use: (status.state_bytes + status.state_unwritten_bytes).cast_signed(),
-        leader: status.leader.unwrap_or(0),
+        leader: status.leader_of_term().unwrap_or(0),
         raft_index: status.committed_index,
         raft_term: status.term,
         raft_applied_index: status.applied_index,

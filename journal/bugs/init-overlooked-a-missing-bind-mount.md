@@ -1,0 +1,11 @@
+# `init` overlooked a missing bind mount
+
+**Found by** a reviewer who tried the leads of version 0.1: `init-without-bind-mounts`.
+
+**How it showed.** Each data directory was a bind mount within one file system. The nodes started without those, a script ran `init`, and a slot was sold again.
+
+**Cause.** The record of the volume went by the device alone.
+
+**Fix.** It also records the top of the mount. That cannot replace the device, since systemd binds a service's folders onto themselves even if their volume is missing.
+
+**Test.** `a_missing_bind_mount_is_noticed_and_a_present_one_hides_no_missing_volume`, and the case above, which fails without the fix.
