@@ -6,7 +6,7 @@
 
 **Cause.** An empty disk joined the first caller that had admitted it. The nodes in its settings were serving, and knew no such member.
 
-**Fix.** It joins a caller that its settings do not name only after 1.5 s, and not while one that they do name serves that cluster without the caller.
-If none of those has a leader, the disk sees what it would if they had all been removed, and still joins.
+**Fix.** It joins a caller that its settings do not name only after 1.5 s, and not while those that they do name have a leader or a majority without the caller.
+The first fix needed a leader, and a tester got past it with a power cut. If fewer answer, the disk sees what it would if they had been removed, and still joins.
 
 **Test.** `an_empty_disk_joins_no_caller_that_its_own_cluster_does_not_know`, which fails with the mutant `JoinAnyCaller`. The model has no settings.

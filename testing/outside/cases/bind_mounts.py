@@ -18,6 +18,6 @@ def missing_bind_mount(rig: Rig) -> str:
     if rig.armed:
         sh("umount", n.dir)
     n.start()
-    words = rig.tool("init", "--endpoints", n.address)[1]
+    words = rig.tool("init", "--endpoints", n.address, keep=1000)[1]
     never_forgets(serving(nodes) if "not mounted" not in words else nodes, sold, 3)
     return words

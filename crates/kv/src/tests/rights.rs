@@ -202,7 +202,7 @@ fn a_replaced_hash_keeps_its_password_and_its_live_tokens_but_makes_no_others() 
 fn hashes_are_replaced_although_their_users_have_more_roles_than_one_entry_holds() {
     let mut model = Serial::default();
     let roles: Vec<String> =
-        (0..ENTRY_BYTES_MAX / 100_000 + 1).map(|it| format!("{it:1000}")).collect();
+        (0..=ENTRY_BYTES_MAX / 100_000).map(|it| format!("{it:1000}")).collect();
     for role in &roles {
         model.run(&change(Action::RoleAdd, "", role)).unwrap();
     }

@@ -62,20 +62,21 @@ pub(crate) fn believes(cx: &Context, name: &Name) -> bool {
 }
 
 /// An empty disk joins on the word of a caller that its settings do not name only once it has listened for those that they
-/// do, and none of them serves the same cluster without that caller.
+/// do, and they have neither a leader nor a majority of the same cluster without that caller.
 ///
 /// Clones of A, B and C run in a lab, and add S, which can reach D. If D's new disk joined S, it would serve the lab's ledger.
 pub(crate) fn may_admit_us(cx: &Context, caller: &Name, status: &PeerStatus) -> bool {
     mutant!(JoinAnyCaller => return true);
     let named = &cx.config.initial_cluster;
-    let serves_without_caller = |other: &PeerStatus| {
-        other.has_leader
-            && other.membership.cluster_id() == status.membership.cluster_id()
-            && !other.membership.has_name(caller)
-    };
-    let mut statuses = named.keys().filter_map(|name| cx.occupant(name));
+    let statuses = named.keys().filter_map(|name| cx.occupant(name));
+    let objectors: Vec<&PeerStatus> = statuses
+        .filter(|it| it.membership.cluster_id() == status.membership.cluster_id())
+        .filter(|it| !it.membership.has_name(caller))
+        .collect();
+    let voters = objectors.iter().filter(|it| it.membership.is_voter(it.stamp.disk)).count();
+    let may_serve = |it: &&PeerStatus| it.has_leader || voters >= it.membership.majority();
     named.contains_key(caller)
-        || (cx.now >= cx.config.listen_ticks && !statuses.any(serves_without_caller))
+        || (cx.now >= cx.config.listen_ticks && !objectors.iter().any(may_serve))
 }
 
 /// A node takes no membership from a disk that it can expose. Nor does a member take one from a disk

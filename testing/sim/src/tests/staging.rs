@@ -85,24 +85,34 @@ pub fn a_node_takes_no_membership_from_a_copy_of_a_member_that_it_can_expose() {
     });
 }
 
-#[test]
-pub fn an_empty_disk_joins_no_caller_that_its_own_cluster_does_not_know() {
-    catches(Mutant::JoinAnyCaller, Promise::MembersOnly, &Plan::plain(Strict, 3), |world| {
-        let ([leader, other, empty], caller) = (world.come_to_rest()?, 3);
+fn call_an_empty_disk(world: &mut World, loses_power: bool) -> Checked {
+    let ([leader, other, empty], caller) = (world.come_to_rest()?, 3);
+    if loses_power {
+        world.restart(&[leader, other], Stop::PowerLoss, &[])?;
+    } else {
         // The leader does not hear the new disk, and so does not admit it.
         world.network.cut(MachineSet::of([empty]), MachineSet::of([leader]), LONG);
-        world.restart(&[empty], Stop::Kill, &[DiskFault::Emptied])?;
-        for _ in 0..10 {
-            let mut status = last_status(world, other, empty)?;
-            status["peer_address"] = json!(address_of(caller));
-            let members = &mut status["membership"]["members"];
-            members[other]["name"] = json!(name_of(caller));
-            members[other]["peer_address"] = json!(address_of(caller));
-            members[empty]["disk"] = json!(world.node(empty).identity().disk);
-            require_disbelief(world, caller, empty, &status)?;
-        }
-        Ok(())
-    });
+    }
+    world.restart(&[empty], Stop::Kill, &[DiskFault::Emptied])?;
+    for _ in 0..10 {
+        let mut status = last_status(world, other, empty)?;
+        status["peer_address"] = json!(address_of(caller));
+        let members = &mut status["membership"]["members"];
+        members[other]["name"] = json!(name_of(caller));
+        members[other]["peer_address"] = json!(address_of(caller));
+        members[empty]["disk"] = json!(world.node(empty).identity().disk);
+        require_disbelief(world, caller, empty, &status)?;
+    }
+    Ok(())
+}
+
+#[test]
+pub fn an_empty_disk_joins_no_caller_that_its_own_cluster_does_not_know() {
+    let scenarios: [Scenario; 2] =
+        [|world| call_an_empty_disk(world, false), |world| call_an_empty_disk(world, true)];
+    for scenario in scenarios {
+        catches(Mutant::JoinAnyCaller, Promise::MembersOnly, &Plan::plain(Strict, 3), scenario);
+    }
 }
 
 /// That cluster has removed members with the names of ours, but at other addresses. The host lets in whoever
