@@ -214,3 +214,12 @@ async fn slow_and_costly_requests_are_logged_with_their_client_and_without_their
             <= 11 + began.elapsed().as_secs() / 2
     );
 }
+
+/// See KNOWN-ISSUES.md.
+#[test]
+#[should_panic(expected = "its machine gets every member's secret")]
+fn a_pod_names_only_its_own_secret() {
+    let manifest = fs::read_to_string(repository("deploy/kubernetes.yaml")).unwrap();
+    let has_several = |object: &str| object.matches("secretName").count() > 1;
+    assert!(!manifest.split("\n---\n").any(has_several), "its machine gets every member's secret");
+}

@@ -293,6 +293,22 @@ mod tests {
         assert_eq!(work.next_command(), Some(Command::Close(close)));
     }
 
+    /// See KNOWN-ISSUES.md.
+    #[test]
+    #[should_panic(expected = "some leases end late")]
+    fn leases_that_fall_due_together_are_all_sent_within_a_second() {
+        let mut work = Work {
+            batch_len: BATCH_MAX,
+            deadlines_left_in_tick: Expiry::new(Duration::from_secs(1)).deadlines_per_tick,
+            ..Work::default()
+        };
+        work.round.waiting = (1..=100_000).map(|id| Deadline { at: 5, id }).collect();
+        while work.next_command().is_some() {
+            work.round.open -= 1;
+        }
+        assert!(work.round.is_over(), "some leases end late");
+    }
+
     #[test]
     fn batches_do_not_outgrow_what_may_share_an_entry() {
         let round = Round { open: 100, ..Round::default() };
