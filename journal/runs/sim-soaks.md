@@ -179,3 +179,21 @@ Two checks had never met users beside large deletes, and were wrong. Neither fai
 |---|---|---|
 | 67 of the first 1,024, such as 10000000025 | The check of hidden rows read them without a login, and panicked at the refusal | It reads as the operator |
 | 10000000542 and 10000006015 | The model of rights counted a deleted key among those of a lease until it was swept, and so expected a renewal to be refused | It counts the keys that clients can see. That is as strict, since a refusal for a deleted key now fails |
+
+| The build | Mixed seeds | Failed |
+|---|---|---|
+| `ff2d2d40` | The first 27,500 | In 10000018642 the node with the longest log hung after a power cut, which was a known issue. In 10000025511 a sole voter found its corruption while the check awaited its leases, so that check was too strict |
+| Just before `8e9a2dd8`, with the changes below | The first 12,000 | In 10000009249 a rebooted sole voter [waited](../decisions/200-evidence-makes-a-node-wait.md) for a removed node that its settings named. That node was up, but an empty disk answers no caller that it does not list. Seed 5342 meets the same [open bug](../bugs/a-sole-voter-waits-for-an-empty-outsider.md) |
+
+No seed lost a write or gave a wrong answer.
+
+## With narrower excuses
+
+| What was spared | Now |
+|---|---|
+| A run that ended in a wait for the operator showed no loss, since nothing committed afterwards, and the recovery reported whatever was gone | Each undamaged disk must then still hold every committed entry that it has synced. A planted loss fails. Scenarios in which a fork can spread are left out |
+| Any machine that was restored with its memory could halt, or give up its data | Only a restored leader or the holder of a fork may halt. The others may only take a new id |
+| A node's own word about its doubt excused a wait | It counts only if a fault has struck that machine |
+| About one seed in 10,000 caught `SkipVerification` | One mixed seed in 11 rolls back a node that can hear nobody. 21 of the first 1,500 catch it, and `make test` requires one |
+
+A full disk still excuses every refusal for room, and the operator still adopts whichever node is named. Neither can hide a loss: a refused write must not commit, and no disk that was rolled back is adopted.

@@ -60,6 +60,8 @@ pub struct Machine {
     /// From here on, its log has entries that a restored leader gave the positions of others.
     pub fork: Option<Index>,
     /// It has gone back to an image of itself, so a witness may rightly expose it.
+    pub is_from_image: bool,
+    /// A scenario has made the checks forget a part of its history, so it may be exposed or halt.
     pub was_restored: bool,
     /// While the machine is down, a rehearsal answers at its address.
     pub rehearsal: Option<SeededNode>,
@@ -85,6 +87,7 @@ impl Machine {
             gained_time: 0,
             suspended_at: None,
             fork: None,
+            is_from_image: false,
             was_restored: false,
             rehearsal: None,
         }

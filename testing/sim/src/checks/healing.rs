@@ -14,6 +14,7 @@ use tidemark_log::{Index, Mode};
 use tidemark_replica::{Member, Membership, Replica, Space, Waiting};
 
 use super::leases::leases;
+use super::survivors::check_survivors;
 use crate::agenda::{SECOND, TICK, Time};
 use crate::clients::RequestKind;
 use crate::cluster::Cluster;
@@ -23,7 +24,7 @@ use crate::holders::TTL_SECONDS_MAX;
 use crate::host::process::{Process, Work};
 use crate::latency::LatencyProfile;
 use crate::machine::{Io, IoDelays, MachineSet, name_of, number_of};
-use crate::recovery::{adopt_waiting_nodes, rejoin_contradicted_nodes};
+use crate::recovery::{adopt_waiting_nodes, rejoin_contradicted_nodes, unlist_empty_outsiders};
 use crate::trace::{self, note};
 use crate::violation::{Checked, broken, require};
 use crate::world::{Event, World};
@@ -196,15 +197,22 @@ fn majority_may_wait(
     membership: &Membership,
     present: &[usize],
 ) -> bool {
-    let is_in_doubt = |machine: &usize| {
-        cluster.replica(*machine).is_some_and(|it| it.identity().doubt.ack_mark().is_some())
-    };
+    let is_in_doubt = |machine: &usize| is_rightly_in_doubt(cluster, *machine);
     cluster.disks.iter().any(crate::disks::Disk::is_damaged)
         || cluster.history.membership().map(|it| &it.members) != Some(&membership.members)
         || pairs_to_come(cluster, present)
             .iter()
             .any(|it| it.voters().any(|it| !present.contains(&number_of(&it.name))))
         || (mode == Mode::Relaxed && present.iter().any(is_in_doubt))
+}
+
+/// Whether the node says that it may have lost entries, and some fault has given it cause to.
+fn is_rightly_in_doubt(cluster: Cluster<'_>, machine: usize) -> bool {
+    let disk = &cluster.disks[machine];
+    let has_cause = cluster.history.may_have_lost_entries(machine)
+        || disk.is_damaged()
+        || disk.runtime_was_ever_lost();
+    has_cause && cluster.replica(machine).is_some_and(|it| it.identity().doubt.ack_mark().is_some())
 }
 
 /// Reads from every machine, and maybe writes, until `done`. Returns the mark of an excuse if the
@@ -228,6 +236,7 @@ fn await_healing(
             world.stop_and_restart(machine, Stop::Kill)?;
         }
         rejoin_contradicted_nodes(world)?;
+        unlist_empty_outsiders(world)?;
         if has_only_a_bare_majority(world) {
             adopt_waiting_nodes(world, &(0..world.machines.len()).collect::<Vec<_>>())?;
         }
@@ -243,6 +252,10 @@ fn await_healing(
             rightly_awaits_operator(cluster, world.plan.mode) || is_split_by_fork(world);
         excused_since = is_excused.then(|| excused_since.unwrap_or(now));
         if excused_since.is_some_and(|since| now >= since + EXCUSE_MIN) {
+            // Beside a fork, a position no longer names one entry.
+            if !world.may_fork_spread {
+                check_survivors(cluster, world.plan.mode)?;
+            }
             return Ok(Some(CoverageMark::AwaitsOperator));
         }
     }
@@ -391,8 +404,10 @@ fn is_beyond_repair(cluster: Cluster<'_>, mode: Mode, membership: &Membership) -
 /// Whether a leader waits for an entry that no voter can read, and too few of the others are out of doubt
 /// to show that it never committed.
 fn may_hold_last_copy(cluster: Cluster<'_>, membership: &Membership) -> bool {
-    let replicas = || cluster.processes().filter(|it| is_voter(it)).map(|it| it.core.replica());
-    let sure = replicas().filter(|it| !it.is_leader() && it.identity().doubt.ack_mark().is_none());
+    let voters = || cluster.processes().filter(|it| is_voter(it));
+    let replicas = || voters().map(|it| it.core.replica());
+    let followers = voters().filter(|it| !it.core.replica().is_leader());
+    let sure = followers.filter(|it| !is_rightly_in_doubt(cluster, it.machine));
     let is_blocked = |it: &Replica| match it.waiting() {
         Some(Waiting::UnreadableEntry { index, .. }) => no_voter_can_read(cluster, index),
         _ => false,

@@ -46,6 +46,12 @@ pub struct Record {
     durable: Vec<DiskId>,
 }
 
+impl Record {
+    pub fn was_synced_on(&self, disk: DiskId) -> bool {
+        self.durable.contains(&disk)
+    }
+}
+
 /// What a node's commit has changed.
 #[derive(Default)]
 pub struct Commit {
@@ -260,6 +266,10 @@ impl History {
     /// That machine has lost power or been damaged, and so may have lost entries.
     pub fn note_possible_loss(&mut self, machine: usize, now: Time) {
         self.lost_entries_at.insert(machine, now);
+    }
+
+    pub fn may_have_lost_entries(&self, machine: usize) -> bool {
+        self.lost_entries_at.contains_key(&machine)
     }
 
     /// A node reports losses to its clients. Returns whether that is the first report of any.

@@ -12,6 +12,7 @@
 //! | [`past`] | A read at a past revision shows the keys as they were then |
 //! | [`watchers`] | A watcher gets exactly the committed events |
 //! | [`healing`] | Once the faults are over, the cluster serves again |
+//! | `survivors` | A cluster that waits for an operator instead has kept what its sound disks held |
 
 pub mod calls;
 mod deletes;
@@ -23,5 +24,6 @@ pub mod leases;
 pub mod past;
 pub mod replicas;
 pub mod rights;
+mod survivors;
 pub mod votes;
 pub mod watchers;

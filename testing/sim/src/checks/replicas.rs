@@ -210,6 +210,7 @@ impl ReplicaChecker<'_> {
         let is_outvoted = diverged_states >= identity.membership.majority();
         let has_cause = self.disks[machine].may_be_taken_for_a_copy()
             || self.machines[machine].was_restored
+            || (rejoin == Rejoin::NewId && self.machines[machine].is_from_image)
             || (rejoin == Rejoin::Wipe && self.holds_fork(process))
             || has_no_seat
             || holds_lost_entries
@@ -253,6 +254,8 @@ impl ReplicaChecker<'_> {
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()
                     || self.machines[machine].was_restored
+                    || self.machines[machine].fork.is_some()
+                    || process.restored_as_leader_of.is_some()
                     || self.holds_fork(process)
                     || diverged_states >= membership.majority()
                     || (self.mode == Mode::Relaxed && self.holds_up_its_cluster(process)),

@@ -71,6 +71,7 @@ pub struct Disk {
     is_damaged: bool,
     log_may_be_corrupt: bool,
     state_ever_diverged: bool,
+    runtime_was_ever_lost: bool,
     /// It went back in time and caught up again, which a witness may still bring to light.
     has_outlived_rollback: bool,
 }
@@ -93,6 +94,7 @@ impl Disk {
             is_damaged: false,
             log_may_be_corrupt: false,
             state_ever_diverged: false,
+            runtime_was_ever_lost: false,
             has_outlived_rollback: false,
         }
     }
@@ -133,6 +135,10 @@ impl Disk {
     /// The cluster is promised to survive only a minority of such disks.
     pub fn is_damaged(&self) -> bool {
         self.is_damaged
+    }
+
+    pub fn runtime_was_ever_lost(&self) -> bool {
+        self.runtime_was_ever_lost
     }
 
     pub fn mark_damaged(&mut self) {
@@ -349,6 +355,7 @@ impl Disk {
         match fault {
             DiskFault::Tail(damage, depth) => self.damage_tail(damage, depth)?,
             DiskFault::RuntimeLost => {
+                self.runtime_was_ever_lost = true;
                 self.files.delete(Path::new(RUNTIME_DIR))?;
                 self.has_runtime = false;
             }

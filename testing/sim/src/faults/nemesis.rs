@@ -16,6 +16,7 @@ use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::machine::{MachineSet, number_of};
 use crate::network::Connection;
+use crate::plan::FIRST_MIXED_SEED;
 use crate::random::pick;
 use crate::world::World;
 
@@ -88,8 +89,14 @@ impl Nemesis {
     pub fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed.rotate_left(32) ^ u64::from_le_bytes(*b"nemesis!"));
         let (fault_plans, triggers) = (rng.usize(1..=5), rng.usize(..=3));
+        let mut fault_plans: Vec<_> =
+            (0..fault_plans).map(|_| pick(&mut rng, FAULT_PLANS)).collect();
+        // In `FAULT_PLANS`, it would change the meaning of every seed.
+        if seed >= FIRST_MIXED_SEED && seed.is_multiple_of(11) {
+            fault_plans.push(Self::hide_old_copy_from_witnesses);
+        }
         Self {
-            fault_plans: (0..fault_plans).map(|_| pick(&mut rng, FAULT_PLANS)).collect(),
+            fault_plans,
             triggers: (0..triggers).map(|_| pick(&mut rng, TRIGGERS)).collect(),
             exceeds_tolerance: rng.u8(..4) == 0,
             gap_max: pick(&mut rng, [15, 50, 100]) * TICK,
@@ -371,6 +378,18 @@ impl Nemesis {
         let fault = DiskFault::OldCopy { log, state: log.is_none() || self.rng.u8(..4) != 0 };
         let down = self.draw_duration() / 2;
         self.stop_and_damage(world, 0, machine, fault, down);
+    }
+
+    /// The others see a node restart. Its disk then goes back to before that, while it can hear nobody.
+    fn hide_old_copy_from_witnesses(&mut self, world: &mut World) {
+        let (machine, later) = (self.victim(world), self.rng.u64(10..30) * TICK);
+        let (to, lasts) = (MachineSet::of([machine]), self.rng.u64(30..90) * TICK);
+        world.inject_after(0, Fault::Backup { machine });
+        world.inject_after(1, Fault::Stop { machine, how: Stop::Kill, down: 1 });
+        world.inject_after(later, Fault::Cut { from: MachineSet::ALL, to, lasts });
+        let fault = DiskFault::OldCopy { log: Some(Restore::InPlace), state: true };
+        self.stop_and_damage(world, later, machine, fault, 1);
+        self.next_at = self.next_at.max(world.now() + later + lasts);
     }
 
     fn unmount(&mut self, world: &mut World) {

@@ -37,6 +37,7 @@ mod seeds;
 mod senders;
 mod slow_leader;
 mod staging;
+mod survivors;
 mod three_hops;
 mod undetectable;
 mod upgrades;

@@ -1,5 +1,7 @@
 //! A node through which no write can succeed, or that is behind, says so. One that is only idle or slow stays ready.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use tidemark_core::CALL_TICKS_MAX;
 use tidemark_core::status::Status;
 use tidemark_log::Mode::Strict;
@@ -87,6 +89,7 @@ fn nodes_whose_round_trip_is_somewhat_over_their_election_timeout_serve() {
 /// Their round trip equals the doubled timeout, so some leaders last and others do not.
 #[test]
 fn nodes_at_the_greatest_distance_commit_or_say_that_they_are_too_far_apart() {
+    static HAVE_COMMITTED: AtomicBool = AtomicBool::new(false);
     heals(&Plan::plain(Strict, 3), |world| {
         restart_at_distance(world, 12 * TICK)?;
         let committed = |world: &World, machine| Status::of(world.node(machine)).committed_index;
@@ -97,11 +100,13 @@ fn nodes_at_the_greatest_distance_commit_or_say_that_they_are_too_far_apart() {
             }
             world.run_for(4 * CALL_TIME)?;
             let mut stuck = (0..3).filter(|it| committed(world, *it) == before[*it]);
+            HAVE_COMMITTED.fetch_or(stuck.clone().count() == 0, Ordering::Relaxed);
             stuck.try_for_each(|machine| expect_words(world, machine, "--election-timeout"))?;
         }
         (0..3).for_each(|machine| world.network.set_uplink(machine, Uplink::default()));
         Ok(())
     });
+    assert!(HAVE_COMMITTED.load(Ordering::Relaxed), "no seed ever commits at this distance");
 }
 
 /// Each leader steps down before its first heartbeat is answered, even with doubled timeouts. At the longer delay, the statuses

@@ -57,7 +57,7 @@ impl World {
         let images_at = images.now();
         self.take_machines(images, machines);
         for &machine in machines {
-            self.machines[machine].was_restored = true;
+            self.machines[machine].is_from_image = true;
             self.machines[machine].lost_time = self.now() - images_at;
             let process = self.machines[machine].process.as_mut().expect("the image runs");
             let replica = process.core.replica();

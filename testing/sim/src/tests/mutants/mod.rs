@@ -15,7 +15,9 @@ use tidemark_mutant::{Area, Mutant};
 use super::scenario::CAUGHT;
 use super::seeds::threads;
 use super::{deletes, past};
+use crate::plan::FIRST_MIXED_SEED;
 use crate::soak::Soak;
+use crate::violation::Promise;
 
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
 fn scenario_test(mutant: Mutant) -> Option<fn()> {
@@ -52,4 +54,13 @@ fn every_mutant_is_caught() {
     let survivors: Vec<_> =
         crate::simulated_mutants().filter(|mutant| !is_caught(*mutant)).collect();
     assert!(survivors.is_empty(), "nothing catches {survivors:?}");
+}
+
+/// A scenario catches it too. This shows that random runs still reach an old copy which hears no witness.
+#[test]
+#[cfg_attr(not(feature = "mutants"), ignore = "needs --features mutants")]
+fn mixed_seeds_catch_a_node_that_skips_its_verification() {
+    let seeds = FIRST_MIXED_SEED..FIRST_MIXED_SEED + 10_000;
+    let soak = Soak::run(seeds, Some(Mutant::SkipVerification), threads(), 3, |_| {});
+    assert!(soak.failures.values().any(|it| it.promise == Promise::OldDisk), "{:?}", soak.failures);
 }
