@@ -3,7 +3,7 @@
 After version 0.1, a reader collected 144 faults that the manual, the journal and the history already admitted. Testers added leads, which they had seen once or only read in the code.
 [A review of the documents](runs/review-of-the-promises-of-version-0.1.md) listed contradictions and dropped promises. This page says what became of each. The bugs that the testers reproduced themselves are in [bugs](bugs/README.md), and [KNOWN-ISSUES.md](../KNOWN-ISSUES.md) has what a user can still meet.
 
-All verdicts are model-labelled, and are true of dbb1704d. They rest on the code, the commits and this journal. Every test that is named exists, but was not run again for this page unless the row says *tried here*.
+All verdicts are model-labelled, and are true of ad60b7ba. They rest on the code, the commits and this journal. Every test that is named exists, but was not run again for this page unless the row says *tried here*.
 Those tries ran on real processes. The ones that found nothing ran once or twice, and their scripts were not kept.
 
 | Verdict | Meaning |
@@ -19,22 +19,22 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 
 | | Fixed | In part | Refuted | Not repeated | Deliberate | Open | Open, no test | Not tried | All |
 |---|---:|---:|---:|---:|---:|---:|---:|---:|---:|
-| Admitted | 35 | 28 | 1 | 6 | 19 | 15 | 21 | 19 | 144 |
-| Leads | 38 | 9 | 3 | 2 | 4 | 9 | 12 | 14 | 91 |
+| Admitted | 41 | 37 | 1 | 6 | 17 | 16 | 16 | 10 | 144 |
+| Leads | 41 | 9 | 3 | 2 | 5 | 6 | 11 | 14 | 91 |
 | Documents | 10 | 5 | 0 | 0 | 8 | 1 | 0 | 1 | 25 |
 
 ## Admitted: lost data or a wrong answer
 
 | What | Verdict | Evidence |
 |---|---|---|
-| A different bad entry in each last segment stops the cluster | In part | [Nodes take back their tails](bugs/a-bad-entry-in-each-last-segment.md). Two voters and some relaxed clusters still wait: `two_voters_heal_a_different_bad_entry_in_each_last_segment` |
+| A different bad entry in each last segment stops the cluster | In part | [Nodes take back their tails](bugs/a-bad-entry-in-each-last-segment.md). Left: `two_voters_heal_a_different_bad_entry_in_each_last_segment`, and some relaxed clusters. A tester also reports waits beside a bad mark block or a damaged leader |
 | Every node has a bad table, and the others are behind the furthest log | Fixed | [From cluster version 11](bugs/a-mend-used-only-its-own-log.md) |
 | No node's database opens | In part | [A mend reads the tables](bugs/no-database-opened.md). Left: `a_member_mends_although_no_state_has_its_progress` |
 | A claim in a missing span sells a slot again | Fixed | [Spans are refused](bugs/a-claim-in-a-missing-span-sold-a-slot-again.md) |
-| A stored row that has gone wrong stays wrong | In part | [Members compare their rows](decisions/193-comparing-stored-rows.md). Until then it can spread: `a_return_keeps_a_row_that_its_donor_has_lost` |
+| A stored row that has gone wrong stays wrong | In part | [Members compare their rows](decisions/193-comparing-stored-rows.md), and [most returns notice a lost one](bugs/a-return-dropped-a-row-that-its-donor-had-lost.md). Until a comparison, it can still spread |
 | Two old disks outvote a third holder that is up | Fixed | [The wait has no bound](bugs/two-old-disks-outvoted-a-third-that-was-up.md) |
 | Two machines with one id and host name count as one | Fixed | [Two more signs tell them apart](bugs/twin-machines-counted-as-one.md) |
-| The adapters miss a rolled-back or emptied disk | In part | [Fixed under raft-rs](bugs/an-adapter-voted-on-an-old-disk.md). Left: `openraft-rolled-back`, `openraft-old-copy-moved`, `raft-rs-old-disk-from-before-any-learner` |
+| The adapters miss a rolled-back or emptied disk | In part | [Fixed under raft-rs](bugs/an-adapter-voted-on-an-old-disk.md), and for openraft hosts that use [the gate](decisions/287-a-gate-for-openrafts-network.md). Left: `member_that_boots_on_an_old_disk_catches_up_before_it_votes`, `raft-rs-old-disk-from-before-any-learner` |
 | The adapters forget that they were replaced, or accept two losses | In part | [The stop is saved](bugs/a-replaced-majority-served-again.md). Left under openraft: `of_two_members_that_accept_a_loss_and_can_meet_at_most_one_takes_writes` |
 | The adapters miss two histories within one generation | Open, no test | [No fix was tried](bugs/a-replaced-majority-served-again.md) |
 | An import keeps a hold that was released meanwhile | Fixed | [It fails the import](bugs/an-import-succeeded-with-less-than-etcd-had.md) |
@@ -66,10 +66,10 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Two disks go back while the third holder is away | Deliberate | Four of five must serve after a power cut. `two_rolled_back_disks_lose_no_write_while_its_third_holder_is_away` is expected to fail |
 | A recovery takes another cluster's state from before 0.1 | In part | [It needs `--after`](bugs/a-second-recovery-refused-the-first-ones-consent.md). It still cannot know |
 | A second recovery on slow clocks reports too small a loss | In part | [Gross errors are refused](bugs/a-recovery-believed-a-reset-clock.md). Left: `a_recovery_on_a_slow_clock_reports_the_writes_of_another_that_it_never_met` |
-| A node's memory corrupts a value | Open | `a_node_with_bad_memory_gives_no_wrong_answer` |
+| A node's memory corrupts a value | In part | [Long values are checked](bugs/values-in-memory-were-not-checked.md). Left: `a_short_value_that_the_memory_has_corrupted_is_not_served` |
 | A restored relaxed leader reuses a revision | Open | `a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_took` |
 | An old majority runs out of its successor's reach | Deliberate | No message differs. `an_old_majority_stops_for_a_successor_that_it_cannot_reach` is expected to fail |
-| A good copy of a value of state format 2 is not believed | Deliberate | Believing its CRC [gave wrong values](bugs/a-backup-took-another-buyers-record-from-its-base.md). It gives an error, and has no test |
+| A good copy of a value of state format 2 is not believed | Open | `a_value_that_was_corrupt_everywhere_during_its_conversion_is_served_once_a_good_copy_turns_up`. Believing its CRC [gave wrong values](bugs/a-backup-took-another-buyers-record-from-its-base.md) |
 
 ## Admitted: security
 
@@ -81,7 +81,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Clients without a login fill the client port | Fixed | [Users displace them](bugs/strangers-filled-the-client-port.md) |
 | A cut-off node goes by old rights | Deliberate | A backup and a vouch must work without a majority. `cut-off-node-serves-revoked-root` and `cut-off-node-misses-auth-enable` are expected to fail |
 | A cut-off leader skips the check of rights | Fixed | [The shortcut is deleted](bugs/a-deposed-leader-skipped-the-check-of-rights.md) |
-| Every pod can read all members' keys | Open, no test | The manifest is unchanged |
+| Every pod can read all members' keys | In part | [A node's container cannot](bugs/every-node-could-read-all-keys.md). Left for root on its machine: `a_pod_names_only_its_own_secret` |
 | A token never expires on its connection | Fixed | [Except where the password was sent](bugs/a-token-never-expired-on-its-connection.md) |
 | No certificate can be revoked, and open connections outlast one | Deliberate | The manual's remedy is a new authority. That now [closes members' connections both ways](bugs/a-dropped-authority-kept-its-outbound-connections.md) |
 | TLS without a client authority or users is open to all | Deliberate | Users can only be turned on while a node serves. It warns with `INSECURE`, and the manual says so |
@@ -90,7 +90,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A restore, a recovery or an import undoes a revocation | In part | [An import compares the rights](bugs/an-import-succeeded-with-less-than-etcd-had.md). Whatever loses writes can lose a revocation |
 | A crafted message crashes protobuf 2 | Refuted | `raft-rs-nested-message` passes with the locked version. No other message was tried |
 | The adapters believe strangers | Deliberate | The host owns the network, as [the manual](../docs/log.md#what-the-adapters-leave-to-you) says |
-| A `recover` that stays root follows a planted link | Open, no test | No fix was tried |
+| A `recover` that stays root follows a planted link | In part | [Landlock confines it](bugs/root-followed-a-link-that-was-planted-late.md), on kernels that have that |
 | Wrong passwords keep out a client of the same address and name | Open, no test | [The queue](decisions/177-a-queue-for-logins.md) cannot tell the two apart |
 | The time of a refused login shows whether a user exists | Fixed | [Refusals are alike](bugs/a-refusals-time-showed-a-user.md) |
 | A flood hides others' refusals in the audit log | In part | [There are 64 bounds](bugs/the-audit-log-could-be-forged-and-silenced.md). Addresses that share one still hide each other |
@@ -109,12 +109,12 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Two voters change leaders while they promote a third | Fixed | [They copy the third's entry](bugs/a-promotion-holds-up-an-election.md) |
 | A bare majority with a rebooted node waits | Deliberate | A rolled-back disk [looks like a rebooted one](../docs/guarantees.md#what-safety-costs) |
 | One clock jumps, and all other members restart | Open | `one-clock-jumps`, `one-clock-jumps-two-down` |
-| A removed member makes an adopted sole voter give up its id | Fixed | [Overruled testimony is saved](bugs/a-removed-member-unseated-an-adopted-sole-voter.md), if that member spoke before the next reboot |
+| A removed member makes an adopted sole voter give up its id | In part | [Overruled testimony is saved](bugs/a-removed-member-unseated-an-adopted-sole-voter.md). A tester reports that this fails if the voter restarts before that member has spoken |
 | One test cluster's volume stops production | Open | `staging-volume-stops-production` |
 | A node knows the only other live member as removed | Open | `an_old_copy_joins_although_it_knows_the_only_voter_as_removed` |
 | A backlog takes the room for a vote | Open | `backlog-takes-the-room-for-a-vote`. [A fix was undone](decisions/275-a-floor-for-catching-up.md) |
 | A transfer that does not gain never ends | Not repeated | [One ended after 42 s](decisions/275-a-floor-for-catching-up.md), and its node then named `--background-rate`. A donor without room was not tried |
-| A backup or a fetch waits for a value on a bad sector | Open, no test | [A fix was undone](bugs/a-read-error-made-a-value-lost.md) |
+| A backup or a fetch waits for a value on a bad sector | Open, no test | [Two attempts failed](bugs/a-read-error-made-a-value-lost.md) |
 | The only disk that knew of an unacknowledged removal is lost | Deliberate | The rest cannot know which membership counts. It is among [the costs of safety](../docs/guarantees.md#what-safety-costs) |
 | A node halts after 1,024 missed elections | Deliberate | The record of terms is bounded, so its history cannot be proved. The manual gives the remedy |
 | A relaxed cluster waits for a moved holder | Deliberate | Going on would lose its writes. `relaxed-moved-holder` requires the wait |
@@ -145,52 +145,52 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A leader with a hung or slow disk keeps its seat | Fixed | [It steps down after 1.2 s](bugs/a-hung-fsync-held-up-writes-for-five-seconds.md). The slow half did not repeat in `leaders-disk-is-slow` |
 | A return keeps bad blocks, and a fast log is trimmed unscrubbed | In part | [A return reads every row](bugs/a-return-missed-changed-rows.md). We found no change for the log |
 | `HashKV` cannot finish at 2 TB | Deliberate | It needs the history. [The comparison of rows](decisions/193-comparing-stored-rows.md) needs none |
-| Leases that fall due together end late | Open, no test | At most 50,000 end in a second |
+| Leases that fall due together end late | Open | `leases_that_fall_due_together_are_all_sent_within_a_second` |
 | A sweep uses up the log that a watcher needs | Open, no test | [A plan](plans-for-open-bugs.md) exists. Large transactions can also still be refused as contended |
 | `etcdctl` times out on a node that cannot serve | Deliberate | That makes etcd's Go client [use its other endpoints](../docs/api.md#nodes-that-cannot-serve) |
 | A moved member advises a recovery | Fixed | [It says that it has moved](bugs/a-node-misreported-how-it-stood.md) |
 | A table without rows makes all keys a missing span | Fixed | [The MANIFEST says so](bugs/the-history-floor-made-a-table-span-all-rows.md), but not of tables from 0.1 |
 | A backup fails if a damaged slot's key is overwritten | Fixed | [It takes a later checkpoint](bugs/a-backup-held-up-the-repair-that-it-awaited.md) |
 | A slow node serves a compacted watch | Fixed | [It asks a majority](bugs/a-slow-node-served-a-compacted-watch.md) |
-| Some headers, JSON and certificates that etcd takes are refused, and long JSON lines are split | Open, no test | The check of `:authority` is unchanged. The manual lists the certificates |
+| Some headers, JSON and certificates that etcd takes are refused, and long JSON lines are split | In part | [Lines stay whole while there is room](bugs/a-json-line-was-split-on-an-idle-node.md). Left: `json-line-outgrows-its-memory`, and the refusals |
 | A runtime directory escapes through `..`, and a loopback address gets a warning | Fixed | [Both are normalised](bugs/procedures-failed-as-written.md) |
 | A proxy's restart costs an election, a put steps over tombstones, and `recover` blames the disk | Not tried | We found no later change |
 | The image, the unit and macOS were never run | Open, no test | [Testing](../docs/testing.md#what-is-not-tested) says so |
-| The manual says that each open bug has a test | Fixed | It now says that some have none. The tests themselves are still missing |
+| The manual says that each open bug has a test | In part | It now says that some have none. Those tests are still missing |
 
 ## Admitted: failing, flaky or weakened tests
 
 | What | Verdict | Evidence |
 |---|---|---|
-| `make faults-peak` gave no verdict | In part | [Its memory is bounded](runs/the-peak-run-reaches-a-verdict.md) |
+| `make faults-peak` gave no verdict | Fixed | [Both modes kept every promise](runs/the-peak-run-reaches-a-verdict.md), with the server of 49a78895. It now changes clusters, which is milder |
 | A long soak still fails | Open | Its known causes have their own rows above. See [the soaks](runs/sim-soaks.md) |
 | The default soak mixes no features | Fixed | [Nine bits of a seed choose them](runs/sim-soaks.md) |
 | `sole-voter-restored` could not fail | Fixed | [Its reason is required](runs/sorting-the-expected-failures.md) |
 | The staging cases end at one refusal | Fixed | [Their twins run to the end](runs/outside-cases-made-strict-again.md), and found a wrong answer |
 | Two cases skip the wait of five minutes | Fixed | [Their twins wait](runs/outside-cases-made-strict-again.md) |
-| Half of the runs of `forgetful_meets_two_behind` are masked | Not tried | We found no later change |
-| The simulator excuses several waits | Not tried | [The excuses](runs/what-tests-spare.md) remain |
-| The fault runner lacks TLS, users, locks and JSON | Open, no test | Only the outside cases have them |
+| Half of the runs of `forgetful_meets_two_behind` are masked | Fixed | [The damaged node is also adopted](runs/tests-that-were-wrong.md) |
+| The simulator excuses several waits | In part | [Three excuses are narrower](runs/sim-soaks.md). Those for full disks and adoptions stay |
+| The fault runner lacks TLS, users, locks and JSON | In part | `a_power_cut_leaves_no_backup_or_a_whole_one_and_takes_none_that_was_reported` adds a fault in a backup. Only the outside cases have the rest |
 | Two searches of the model never ended | Not tried | See [the searches](runs/model-searches.md) |
-| Nine situations have no test | Not tried | They were not gone through one by one |
+| Nine situations have no test | In part | Three now have one: `a_mend_keeps_a_lease_with_its_keys`, `a_mend_does_not_wait_for_a_member_that_hangs` and `the_most_unswept_deletes_survive_a_crash_and_a_transfer_and_one_more_deletes_nothing` |
 | Seven promises have no outside check | In part | [The relaxed bound and wrong clocks now have one](runs/outside-cases-made-strict-again.md). The scrub's 12 hours, the table of rights and a new authority do not |
-| Power cuts in a rejoin meet no log that is vouched for | Not tried | We found no later change |
-| Four tests of space run without history | In part | `trash-removed-with-default-history` covers one |
-| An excuse for leaks hid a planted one | Not tried | The leak was not planted again |
-| Random seeds no longer catch one mutant | Not tried | We found no later run |
-| A test of hand-overs in an overload allows 600 ms | Not tried | The test is unchanged |
-| Five tests can pass without testing anything | In part | [Three](runs/outside-cases-made-strict-again.md) and `record-full-rate` are mended. That of distant nodes is not |
-| A repeated set-up can hide a rare bug | Not tried | We found no later change |
-| Five tests of the store are milder than before | Not tried | We found no later change |
+| Power cuts in a rejoin meet no log that is vouched for | Fixed | [Each test has a twin that does](runs/tests-that-were-wrong.md) |
+| Four tests of space run without history | Fixed | `trash-removed-with-default-history` and [a Rust test](runs/tests-that-were-wrong.md) keep the default |
+| An excuse for leaks hid a planted one | Fixed | [Eight seeds caught it when it was planted again](runs/second-look-at-the-stores-tests.md) |
+| Random seeds no longer catch one mutant | Fixed | [21 of 1,500 do](runs/sim-soaks.md). The MANIFEST's check [has a test, and no mutant](runs/second-look-at-the-stores-tests.md) |
+| A test of hand-overs in an overload allows 600 ms | In part | That stays. [A new test](runs/tests-that-were-wrong.md) requires 25 ms at the successor |
+| Five tests can pass without testing anything | Fixed | [Three cases](runs/outside-cases-made-strict-again.md) and `record-full-rate` are mended. Since ad60b7ba, distant nodes must commit in some seed |
+| A repeated set-up can hide a rare bug | Fixed | [Two new tests](runs/tests-that-were-wrong.md) catch those bugs without a repeat |
+| Five tests of the store are milder than before | In part | [`store_crcs` is strict again](runs/second-look-at-the-stores-tests.md). The others were not looked at |
 | `etcd-differential` crashes etcd | Fixed | [That request is drawn again](runs/tests-that-were-wrong.md) |
-| Four tests are flaky on a busy machine | In part | `record-minority` [now runs alone](runs/tests-that-were-wrong.md). We found no change to the others |
-| The harness fails without root, and only warns without FUSE | Deliberate | The other tests should pass anywhere, and `REQUIRE_FUSE=1` makes it a failure. The stray `init` was not looked at |
+| Four tests are flaky on a busy machine | In part | [Three no longer depend on a share of the CPU](runs/tests-that-were-wrong.md). We found no change to that of full caches |
+| The harness fails without root, and only warns without FUSE | In part | [`EBUSY` and the stray `init` are fixed](runs/tests-that-were-wrong.md). A missing FUSE fails only with `REQUIRE_FUSE=1` |
 
 ## Admitted: unexplained failures
 
 | What | Verdict | Evidence |
 |---|---|---|
-| No leader for 39 s in the peak run | Not repeated | [Three runs on one core](runs/bounded-rounds.md) had no election. The runner's proxies [shared its clients' threads](runs/the-peak-run-reaches-a-verdict.md) |
+| No leader for 39 s in the peak run | Not repeated | [The mended run](runs/the-peak-run-reaches-a-verdict.md) had no such election. That fits a starved runner, and does not prove it |
 | The leader changed during a fast fill | Open, no test | [No cause was found](runs/bounded-rounds.md) |
 | A leader gave way because applying had stalled | Not repeated | [A load of 360 would suffice](runs/bounded-rounds.md) |
 | Leaders stepped down on a busy machine | Not repeated | [Starvation fits, and is not proved](runs/bounded-rounds.md) |
@@ -269,7 +269,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | What | Verdict | Evidence |
 |---|---|---|
 | `Observe` skipped a leader | Fixed | `an_observer_skips_no_leader_after_a_large_delete` |
-| `Status` names two leaders of one term | Fixed | *Tried here,* and it does: `status-names-two-leaders-of-one-term` |
+| `Status` names two leaders of one term | Fixed | *Tried here,* and [it was real](bugs/status-named-two-leaders-of-one-term.md) |
 | `prev_kv` is wrong for a key that one transaction puts and deletes | Fixed | [It is etcd's](bugs/watches-differed-from-etcds.md) |
 | About 45 writes got `UNKNOWN` early | Not tried | They were not traced. [One cause of such answers](bugs/a-small-follower-lost-track-of-its-writes.md) is fixed |
 
@@ -321,7 +321,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 |---|---|---|
 | A second `LeaseRevoke` succeeds with keys left | Fixed | [It waits for them](bugs/a-closed-lease-kept-its-keys.md), and [only one succeeds](bugs/two-revocations-of-one-lease-succeeded.md) |
 | A return can miss rows of users, leases and clears | Fixed | [The shortcut is deleted](bugs/a-return-missed-changed-rows.md) |
-| A mend spreads wrong rows | In part | *Tried here* on rows that 0.1 had missed. Nodes that knew of the difference refused to mend. Before any comparison, the wrong node mended, and a damaged sound one fetched its state without 2,435 sales. `a_return_keeps_a_row_that_its_donor_has_lost` is expected to fail |
+| A mend spreads wrong rows | In part | *Tried here* on rows that 0.1 had missed. Nodes that knew of the difference refused to mend. Before any comparison, the wrong node mended, and a damaged sound one fetched its state without 2,435 sales |
 | A leader that lacks rows ends a sweep too soon | Open | *Tried here:* 4,829 deleted keys came back on a sound node, until a comparison listed them. See `wrong-leader-ends-a-sweep` |
 | The log's tail can undo a rescue's lock | Fixed | [The lock comes last](bugs/the-logs-tail-undid-a-rescue.md). *Tried here* with a new root, and with users turned off and on: nobody got in |
 | A failed join or an unsent win is never withdrawn | Fixed | [All take one way out](bugs/a-lock-had-two-holders-or-none.md). A join whose outcome stays unknown says so |
@@ -341,7 +341,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A stopping node leaves keys in a lock's queue | Fixed | [It waits for its contenders](bugs/a-stopping-node-left-keys-in-a-queue.md) |
 | Leases with many keys end later than in 0.1 | Fixed | [Batches are sized by their keys](bugs/leases-with-many-keys-ended-late.md) |
 | A power cut may empty the record of a volume | Fixed | `a_record_is_never_overwritten_in_place` |
-| A missing bind mount goes unnoticed | Fixed | *Tried here,* and a slot was sold twice: `init-without-bind-mounts` |
+| A missing bind mount goes unnoticed | Fixed | *Tried here,* and [a slot was sold twice](bugs/init-overlooked-a-missing-bind-mount.md) |
 | A stopped voter's removal escapes the count of copies | Fixed | [It was real](bugs/removals-left-one-copy-of-the-state.md) |
 | Under raft-rs, an emptied member and an unstarted founder elect each other | Open | *Tried here,* and a slot was sold twice: `raft-rs-emptied-member-meets-a-new-founder`. [They look like two founders](decisions/240-unconfirmed-members-under-raft-rs.md) |
 | A follower serves no serializable read after a refusal | Deliberate | Otherwise it [could go back in time](bugs/a-follower-went-back-in-time.md) |
@@ -357,8 +357,8 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | `Observe` and long ranges may mishandle a history that is away | Refuted | *Tried here:* a past range of 40 MB got `UNAVAILABLE` when its holder was killed. By its code, `Observe` ends with that error |
 | Only the first of two holders records another history | Open, no test | [The second records nothing](bugs/a-seed-hid-another-history.md) |
 | A node said that its directory was in use | Not tried | It was seen only under injected errors |
-| A raw local backup ran at 650 KiB/s | Not tried | No work on speed was done |
-| Returned batches are queued in reverse | Open, no test | Each still goes to the front. Concurrent writes have no promised order |
+| A raw local backup ran at 650 KiB/s | Not tried | [It syncs each file in turn](runs/second-look-at-the-stores-tests.md), which could explain that |
+| Returned batches are queued in reverse | Deliberate | Concurrent writes have no promised order, and only those in the window can overtake |
 | Leases end up to 1.65 s late at long election timeouts | Not tried | None ended early |
 
 ## Leads: later ones
@@ -366,7 +366,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | What | Verdict | Evidence |
 |---|---|---|
 | A successor under a new members' authority halts no old node | Open | *Tried here,* and it halts none: `successor-with-a-new-authority` |
-| Replacing 128 users' hashes may exceed one entry | Fixed | *Tried here:* none was replaced. See `many-roles-keep-their-users-hashes` |
+| Replacing 128 users' hashes may exceed one entry | Fixed | *Tried here,* and [none was replaced](bugs/many-roles-kept-their-users-hashes.md) |
 
 ## Documents: contradictions and dropped promises
 
