@@ -21,7 +21,7 @@ The result is the log that the disk would have had without the damage. The term,
 |---|---|
 | Voted, in strict mode | Only for logs that reach its ack mark, as the sound node could have |
 | Voted, in relaxed mode | That leader may report the entries as lost. So a relaxed node heals only in the term of its last entry |
-| Acknowledged entries | Only those of the prefix, which stays. Any append or truncation makes the staged file invalid |
+| Acknowledged entries | Only those of the prefix, which stays. Any append or truncation makes the staged file invalid. [After an append](../bugs/a-damaged-leader-kept-the-tails-out.md), the rest is proved and staged again |
 | Said that it is in doubt | Only `lacks_one_of_pair` relies on its staying short. So no node heals if it knows a membership of two voters |
 | Been witnessed | Each start already counts up to the ack mark, and nothing falls |
 | Dropped a pending membership | It does not heal, since it would never adopt that entry |

@@ -25,6 +25,8 @@ pub(crate) struct Catalog {
     pub spares: VecDeque<Arc<Spare>>,
     /// The segments with entries that repairs have cut off.
     pub kept: Vec<Kept>,
+    /// Those of them that continued the log when it was opened. Only a truncation takes them out of here.
+    pub cut_at_open: Vec<Kept>,
     pub lost_end: Option<LostEnd>,
     /// The latest request to truncate the prefix: through which entry, and how many bytes to
     /// retain.
@@ -59,6 +61,12 @@ impl Catalog {
             sealed: list.sealed.into(),
             open: VecDeque::new(),
             spares: VecDeque::new(),
+            cut_at_open: list
+                .kept
+                .iter()
+                .filter(|it| it.was_listed && !it.is_abandoned)
+                .copied()
+                .collect(),
             kept: list.kept,
             lost_end: list.lost_end,
             prefix_truncation: None,

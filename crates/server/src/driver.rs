@@ -22,7 +22,7 @@ use crate::api::placement::Answers;
 use crate::cpu_time::ThreadCpu;
 use crate::error::{Exit, NodeError};
 use crate::event::Event;
-use crate::lost_tail::{Outline, may_take_back};
+use crate::lost_tail::{LEADER_WAIT_MAX, Outline, may_take_back};
 use crate::observe::metrics::{Metrics, Stage};
 use crate::observe::reporter::StatusReporter;
 use crate::observe::stage_timer::StageTimer;
@@ -350,8 +350,8 @@ impl Driver {
                 tracing::warn!("the state is mended with other members' rows; reopening it");
                 return Break(Ok(Exit::Restart));
             }
-            Event::CatchUp(CatchUpEvent::TailIsStaged(cut, tail)) => {
-                self.handle_tail(cut, &tail)?;
+            Event::CatchUp(CatchUpEvent::TailIsStaged(cut, tail, age)) => {
+                self.handle_tail(cut, &tail, age)?;
             }
             Event::SyncWanted => self.core.handle(Input::SnapshotBlocked),
             Event::StepDown { done, may_finish_calls } => {
@@ -372,10 +372,10 @@ impl Driver {
         Continue(())
     }
 
-    /// Restarts if the next boot will attach the staged tail, unless there is a leader to send those entries.
-    fn handle_tail(&self, cut: Cut, tail: &Outline) -> Flow {
+    /// Restarts if the next boot will attach the staged tail, unless a leader may still send those entries.
+    fn handle_tail(&self, cut: Cut, tail: &Outline, age: Duration) -> Flow {
         let replica = self.core.replica();
-        if replica.leader().is_some()
+        if (replica.leader().is_some() && age < LEADER_WAIT_MAX)
             || self.log.reader().cut() != Some(cut)
             || !may_take_back(replica.identity(), replica.term(), tail)
         {

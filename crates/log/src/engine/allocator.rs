@@ -240,6 +240,9 @@ impl SegmentAllocator {
             // That gives up none of the entries behind the snapshot.
             let mut cut =
                 if end.index <= old_end.index { catalog.abandon_kept() } else { Vec::new() };
+            if end.index <= old_end.index {
+                catalog.cut_at_open.clear();
+            }
             let last = if base == end { Index(0) } else { end.index };
             cut.extend(catalog.sealed.iter().filter(|it| it.last > last).map(|it| it.id));
             let kept = catalog.sealed.partition_point(|s| base != end && s.first <= end.index);

@@ -31,9 +31,6 @@ pub(super) struct StagedTail {
 impl StagedTail {
     /// Reads the tail that was staged for a log with this list. To have none is always safe, so errors count as that.
     pub fn read(disk: &dyn Disk, dir: &Path, list: &List) -> Option<(Self, Vec<Entry>)> {
-        if list.kept.iter().all(|kept| kept.is_abandoned) {
-            return None;
-        }
         let path = layout::staged_tail_path(dir, list.epoch);
         let file = Access::Recover.open(disk, &path).ok()??;
         let mut bytes = vec![0; head::LEN as usize];

@@ -17,7 +17,7 @@ use crate::format::head::{self, MarkBlock};
 use crate::format::{BLOCK, OFFSET_MAX, Salt, record};
 use crate::{Entry, Error, Index, Position, Reader, Result, layout};
 
-/// The place where a repair has ended a log. The entries that it cut off continue the log from there.
+/// The present end of a log that a repair has cut. The entries that were cut off may continue it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cut {
     after: Position,
@@ -25,27 +25,27 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// The log's last position. If the log was reset to a snapshot, the host must check that the entries lead through it.
+    /// The log's last position. It may have been reset or have grown, so the host must check that the entries lead through it.
     pub fn after(self) -> Position {
         self.after
     }
 }
 
 impl Reader {
-    /// Where the log was cut, unless it has since gone on without the entries behind that. It reads no file.
+    /// The log's end, if it was opened with entries cut off, and has not been truncated since. It reads no file.
     pub fn cut(&self) -> Option<Cut> {
         let catalog = self.source.catalog.lock();
         let cut = Cut { after: catalog.terms.last(), epoch: catalog.epoch };
-        catalog.has_salvageable_suffix().then_some(cut)
+        (!catalog.cut_at_open.is_empty()).then_some(cut)
     }
 
     /// The intact entries in the segments that were cut, on both sides of the [cut](Self::cut). The log has held each
     /// of them, and no truncation has removed it. This reads those segments whole.
     pub fn entries_around_cut(&self) -> Result<BTreeMap<Index, Entry>> {
         let (disk, dir) = (&*self.source.disk, &self.source.dir);
-        let kept = self.source.catalog.lock().kept.clone();
+        let kept = self.source.catalog.lock().cut_at_open.clone();
         let mut entries = BTreeMap::new();
-        for kept in kept.iter().filter(|kept| kept.was_listed && !kept.is_abandoned) {
+        for kept in &kept {
             let (path, indexes) = (super::path_of(kept, disk, dir), Index(1)..=kept.last);
             if disk.stat(&path).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
                 continue;
@@ -83,8 +83,14 @@ impl Reader {
             bytes += record::len(entry);
             has_room && entry.index <= last
         };
-        let kept = self.entries_around_cut()?.split_off(&from).into_values();
-        let kept: Vec<_> = kept.take_while(is_wanted).collect();
+        let (mut kept, end) = (self.entries_around_cut()?, self.terms().last());
+        // The log may have gone on with another leader's entries.
+        if kept.range(end.index..).next().is_none_or(|(_, it)| it.term != end.term)
+            && !self.source.catalog.lock().has_salvageable_suffix()
+        {
+            return Ok(logged);
+        }
+        let kept: Vec<_> = kept.split_off(&from).into_values().take_while(is_wanted).collect();
         Ok(if kept.is_empty() { logged } else { kept })
     }
 

@@ -104,6 +104,19 @@ fn a_tail_continues_a_log_that_was_reset_into_it() {
 }
 
 #[test]
+fn a_tail_continues_a_log_that_was_sent_a_part_of_it_unless_that_is_truncated() {
+    let (rig, mut log) = cut_log();
+    apply(&mut log, Op::Append(entries(BAD..=52)));
+    assert_keeps_the_rest(&log);
+    stage(&log);
+    let killed = rig.fork();
+    assert_eq!(end_after_restart(&killed), LAST);
+    assert_holds(&killed.inspect().reader, 1..=LAST);
+    apply(&mut log, Op::TruncateSuffix { from: Index(50) });
+    assert_eq!(log.reader().cut(), None);
+}
+
+#[test]
 fn no_part_of_a_damaged_or_refused_tail_is_attached() {
     let (rig, log) = cut_log();
     stage(&log);

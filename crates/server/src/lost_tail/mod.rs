@@ -1,4 +1,4 @@
-//! Gives a node back the entries that damage has cut off its log, if there is no leader to send them.
+//! Gives a node back the entries that damage has cut off its log, if no leader sends them.
 //!
 //! A, B and C each find another bad entry in their last segments. Every log then ends below its ack mark, and
 //! nobody can be elected, although each entry has two good copies.
@@ -15,6 +15,9 @@ pub(crate) mod proof;
 use tidemark_kv::kind;
 use tidemark_log::{Entry, Found, Index, Mode, Position, Term, Terms};
 use tidemark_replica::{Identity, Membership};
+
+/// A leader that sends nothing for this long may have a bad entry itself, of which this node has a good copy.
+pub(crate) const LEADER_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(3);
 
 /// What [`may_take_back`] needs to know of a tail.
 #[derive(Clone, Debug)]

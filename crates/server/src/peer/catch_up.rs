@@ -51,7 +51,8 @@ pub(crate) enum CatchUpEvent {
     /// The damaged state has been replaced by a sound one, which a restart takes up.
     StateIsMended,
     /// The entries that damage has cut off the log there are whole again, and a restart can attach them.
-    TailIsStaged(Cut, Outline),
+    /// That has been so for this long.
+    TailIsStaged(Cut, Outline, Duration),
 }
 
 /// Starts catch-up work, whose results arrive as [`CatchUpEvent`]s.
@@ -120,7 +121,7 @@ impl CatchUp {
     /// Starts to get back the entries up to the ack `mark`, if damage has cut them off the log.
     pub fn restore_tail(&self, mark: Position) {
         let events = self.events.clone();
-        let offer = move |cut, tail| events.post(CatchUpEvent::TailIsStaged(cut, tail));
+        let offer = move |cut, tail, age| events.post(CatchUpEvent::TailIsStaged(cut, tail, age));
         self.runtime.spawn(tail::restore(self.handshake.clone(), self.log.clone(), mark, offer));
     }
 

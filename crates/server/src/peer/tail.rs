@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidemark_log::{Cut, Entry, Index, Position, Reader};
 use tidemark_store::{StateReply, StateRequest};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::handshake::{Handshake, Purpose};
 use super::state_call::{Link, framed};
@@ -22,30 +22,30 @@ const PAUSE_MAX: Duration = Duration::from_secs(8);
 /// A member whose disk hangs holds up an attempt for this long.
 const CALL_TIME_MAX: Duration = Duration::from_secs(20);
 
-/// Stages the tail of a log that was cut below its ack `mark`, and then calls `offer` now and then. It ends as soon
-/// as the log goes on with a leader's entries.
+/// Stages the tail of a log that was cut below its ack `mark`, and then calls `offer` now and then. That is told for
+/// how long the log has not grown since. It ends once a leader has brought the log up to the mark.
 pub(super) async fn restore(
     handshake: Handshake,
     log: Reader,
     mark: Position,
-    offer: impl Fn(Cut, Outline),
+    offer: impl Fn(Cut, Outline, Duration),
 ) {
     let (mut pause, mut staged) = (PAUSE_MIN, None);
     loop {
         sleep(pause).await;
         pause = PAUSE_MAX.min(2 * pause);
-        let Some(cut) = log.cut() else { return };
-        staged.take_if(|(earlier, _)| *earlier != cut);
+        let Some(cut) = log.cut().filter(|cut| cut.after() < mark) else { return };
+        staged.take_if(|(earlier, _, _)| *earlier != cut);
         if staged.is_none() {
             match stage(&handshake, &log, cut, mark).await {
-                Ok(Attempt::Staged(outline)) => staged = Some((cut, outline)),
+                Ok(Attempt::Staged(outline)) => staged = Some((cut, outline, Instant::now())),
                 Ok(Attempt::HasGap) => {}
                 Ok(Attempt::Hopeless) => return,
                 Err(error) => tracing::warn!("cannot put the end of the log together: {error}"),
             }
         }
-        if let Some((cut, outline)) = &staged {
-            offer(*cut, outline.clone());
+        if let Some((cut, outline, at)) = &staged {
+            offer(*cut, outline.clone(), at.elapsed());
         }
     }
 }
