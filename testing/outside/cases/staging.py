@@ -402,3 +402,25 @@ def witness_promoted(rig):
     r = a.etcd.get("slot/", timeout=2)
     require(not r or len(r.rows()) == 70, lambda: f"A serves {len(r.rows())} of 70 sales 12 s after D's return; bob buys: {a.etcd.claim('slot/69', 'bob').one(2)}; {d.says()} {why(a)}")
     return f"{a.says()}"
+
+
+@case("staging-captures-an-empty-disk-after-a-power-cut")
+def captures_without_leader(rig):
+    """Disguised copies add a member, which leads them. Production loses power, and D's disk is replaced. A, B and C answer D,
+    but elect nobody until E boots 6 s later. D must not serve staging's ledger. Disarmed, staging's new member is stopped first."""
+    rig.disguises_copies = True
+    nodes = a, b, c, d, e = rig.cluster(5, election_timeout=None)
+    sell(a, 20)
+    clones = stage(rig, [a, b, c, e, d], 4)
+    s = newcomer(rig, clones, [d])
+    lead(s, [*clones, s])
+    sold = sell(a, 70)
+    if not rig.armed:
+        s.stop()
+    each(Node.power_off, nodes)
+    d.wipe()
+    start([a, b, c, d])
+    time.sleep(6)
+    e.start()
+    never_forgets([d], sold, 15)
+    return "D shows only production's ledger"
