@@ -11,4 +11,6 @@ Showing the old membership instead would have made a sole voter take the removed
 
 **Test.** `an_acknowledged_removal_outlasts_a_power_cut`, which fails with the mutant `ShowUnsavedMembership`.
 
-**Cost.** A change of members takes one more save.
+Its tester got past it with a retry, which was told "member not found" at once. That now waits too (`a_member_is_not_found_only_once_a_majority_has_saved_that`).
+
+**Cost.** A change of members takes one more save. On slow disks, removing the leader through a follower now ends as `UNKNOWN`, although it happens: `a-leader-is-removed-beside-slow-disks`. That is open.

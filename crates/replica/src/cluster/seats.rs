@@ -282,9 +282,12 @@ impl<'a> ChangePlanner<'a> {
         self.cx.membership().vacancies.iter().any(|vacancy| vacancy.id == id)
     }
 
+    /// To a repeated removal, "not found" says that the first has succeeded. So that too waits until it is saved.
     fn find(&self, id: DiskId) -> Result<usize, ChangeError> {
-        let members = &self.cx.membership().members;
-        members.iter().position(|member| member.public_id() == id).ok_or(ChangeError::NotFound)
+        let Membership { members, position, .. } = self.cx.membership();
+        let is_saved = super::adoption::is_adopted_by_majority(self.cx, *position);
+        let absent = if is_saved { ChangeError::NotFound } else { ChangeError::Busy };
+        members.iter().position(|member| member.public_id() == id).ok_or(absent)
     }
 
     fn voter_in_seat_of(&self, learner: &Member) -> Option<usize> {
@@ -391,6 +394,16 @@ mod tests {
         let next =
             planner.apply(Change::Remove(disk(1)), &StateTracker::new(Index(8)), &mut Rng::new());
         assert!(next.unwrap().is_established());
+    }
+
+    #[test]
+    fn a_member_is_not_found_only_once_a_majority_has_saved_that() {
+        let mut cx = committed_context();
+        cx.identity.membership.position = at(1, 8);
+        let find = |cx: &Context| ChangePlanner::new(cx, Index(8)).unwrap().find(disk(9));
+        assert_eq!(find(&cx), Err(ChangeError::Busy));
+        hear(&mut cx, 1, |_| {});
+        assert_eq!(find(&cx), Err(ChangeError::NotFound));
     }
 
     #[test]

@@ -237,7 +237,7 @@ impl Replica {
         }
         match cx.identity.clocks.compare(sender, theirs, echoed, cx.clock) {
             Finding::InStep => {}
-            Finding::FirstComparison => cx.request_save(Urgency::Lazy),
+            Finding::WorthSaving => cx.request_save(Urgency::Lazy),
             Finding::LostTime(millis) => return Some(millis),
         }
         None

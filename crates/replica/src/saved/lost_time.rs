@@ -24,7 +24,9 @@ const REFRESH_MILLIS: u64 = 200;
 const DRIFT_DIVISOR: u64 = 1000;
 /// So much drift, that of five minutes, is believed without [a second opinion](Clocks::judge_drift).
 const PLAIN_DRIFT_MILLIS_MAX: u64 = 300;
-/// How long that opinion is awaited.
+/// How often the comparisons are saved. Older ones would make each member seem long absent after a restart.
+const SAVE_MILLIS: u64 = PLAIN_DRIFT_MILLIS_MAX * DRIFT_DIVISOR;
+/// How long a second opinion is awaited.
 const SUSPICION_MILLIS: u64 = 3000;
 
 /// A reading of a machine's monotonic clock.
@@ -86,8 +88,8 @@ impl Comparison {
 pub(crate) enum Finding {
     /// Nothing is amiss.
     InStep,
-    /// The two have been compared for the first time since either machine booted.
-    FirstComparison,
+    /// Likewise, but this is their first comparison since either machine booted, or the saved ones are old.
+    WorthSaving,
     /// This machine's clock has lost at least so many milliseconds.
     LostTime(u64),
 }
@@ -112,6 +114,9 @@ pub(crate) struct Clocks {
     /// The latest reading of ours that a member has echoed, on a clock that was known and in step.
     #[serde(skip)]
     in_step_at: u64,
+    /// Since when comparisons have been made without asking for a save.
+    #[serde(skip)]
+    unsaved_since: Option<u64>,
 }
 
 impl Clocks {
@@ -217,10 +222,14 @@ impl Clocks {
             self.members.insert(member, new);
         }
         if limit.is_none() {
-            return Finding::FirstComparison;
+            return Finding::WorthSaving;
         }
         self.in_step_at = self.in_step_at.max(new.ours);
-        Finding::InStep
+        if now < *self.unsaved_since.get_or_insert(now) + SAVE_MILLIS {
+            return Finding::InStep;
+        }
+        self.unsaved_since = None;
+        Finding::WorthSaving
     }
 }
 
@@ -244,7 +253,7 @@ mod tests {
     /// The peer's clock is 5 s ahead of ours, and was compared when ours showed 100 ms.
     fn compared() -> Clocks {
         let mut clocks = Clocks::default();
-        assert_eq!(clocks.compare(PEER, at(5100), Some(100), 100), Finding::FirstComparison);
+        assert_eq!(clocks.compare(PEER, at(5100), Some(100), 100), Finding::WorthSaving);
         clocks
     }
 
@@ -273,6 +282,20 @@ mod tests {
     }
 
     #[test]
+    fn an_idle_node_saves_its_comparisons_before_drift_adds_up() {
+        let (mut clocks, mut saved, mut saves) = (compared(), compared(), 0);
+        let fast = |now| at(5000 + now + now / 2000);
+        for now in (0..86_400_000).step_by(10_000).skip(1) {
+            if clocks.compare(PEER, fast(now), Some(now), now) == Finding::WorthSaving {
+                saved = clocks.clone();
+                saves += 1;
+            }
+            assert_eq!(saved.clone().judge_drift(PEER, fast(now), now), Drift::Harmless);
+        }
+        assert!(saves <= 24 * 12, "{saves}");
+    }
+
+    #[test]
     fn neither_a_late_status_nor_drift_nor_a_reboot_looks_like_lost_time() {
         let mut clocks = Clocks::default();
         clocks.compare(PEER, at(5100), Some(100), 30_000);
@@ -285,7 +308,7 @@ mod tests {
         );
 
         let moved = Reading { boot: 8, ..at(day) };
-        assert_eq!(compared().compare(PEER, moved, Some(200), 200), Finding::FirstComparison);
+        assert_eq!(compared().compare(PEER, moved, Some(200), 200), Finding::WorthSaving);
         let mut rebooted = compared();
         rebooted.note_start(1, false);
         assert_eq!(rebooted.compare(PEER, at(day), None, 0), Finding::InStep);
