@@ -14,7 +14,7 @@ pub const MISTAKEN_TOKEN: u32 = 3;
 /// The token of the first cluster that is made from a seed. Later ones count on from here.
 pub const FIRST_SEEDED_TOKEN: u32 = 10;
 
-/// What a machine is started with. It changes only for a recovery, or if a sole voter asks for that.
+/// What a machine is started with. It changes only for a recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommandLine {
     /// The machines in `--initial-cluster`.
@@ -52,13 +52,6 @@ impl Operator {
         for &machine in members {
             self.command_lines[machine] = CommandLine { listed, join: false };
         }
-    }
-
-    /// Takes a removed member out of that machine's `--initial-cluster`.
-    pub fn unlist(&mut self, machine: usize, removed: usize) {
-        let (count, line) = (self.command_lines.len(), &mut self.command_lines[machine]);
-        line.listed =
-            MachineSet::of((0..count).filter(|it| *it != removed && line.listed.has(*it)));
     }
 
     /// The machine to which `tidemark init` sends its next request.

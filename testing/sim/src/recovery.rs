@@ -20,7 +20,6 @@ use crate::disks::{Disk, DiskFault, log_config};
 use crate::faults::Stop;
 use crate::host::state::State;
 use crate::machine::{MachineSet, name_of, number_of};
-use crate::operator::member_id;
 use crate::random::pick;
 use crate::trace::{At, note};
 use crate::violation::{Checked, crash, require};
@@ -210,29 +209,6 @@ pub fn rejoin_contradicted_nodes(world: &mut World) -> Checked {
         if matches!(halt, Some(Halt::Contradicted(_))) {
             world.stop_and_restart(machine, Stop::Clean)?;
             rejoin(world, machine)?;
-        }
-    }
-    Ok(())
-}
-
-/// A rebooted sole voter waits for each node in its settings, but an empty disk answers no caller that it does not
-/// list. If that one is no member, the operator takes it out of the voter's settings, as the voter's status says.
-pub fn unlist_empty_outsiders(world: &mut World) -> Checked {
-    for machine in 0..world.machines.len() {
-        let cluster = world.cluster();
-        let waiting = cluster.replica(machine).and_then(tidemark_replica::Replica::waiting);
-        let Some(Waiting::MayNotBeAlone { awaited }) = waiting else { continue };
-        let cannot_answer = |other: &usize| {
-            cluster.history.membership().is_some_and(|it| member_id(it, *other).is_none())
-                && cluster
-                    .replica(*other)
-                    .is_some_and(|it| it.identity().membership.cluster.is_none())
-                && !world.operator.command_line(*other).listed.has(machine)
-        };
-        if let Some(removed) = awaited.iter().map(|it| number_of(it)).find(cannot_answer) {
-            note!("n{removed} is taken out of the settings of n{machine}");
-            world.operator.unlist(machine, removed);
-            world.stop_and_restart(machine, Stop::Clean)?;
         }
     }
     Ok(())

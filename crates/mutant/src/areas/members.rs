@@ -5,6 +5,8 @@ macro_rules! members {
         declare_mutants! { $($others)* Members {
             /// In relaxed mode, a node acknowledges any number of entries past its last fsync.
             NoAckWindow,
+            /// A removed member's empty disk does not answer the sole voter that waits for it.
+            EmptyDiskIgnoresSoleVoter,
             /// An empty disk joins a caller that the nodes in its settings do not know.
             JoinAnyCaller,
             /// A status shows a membership that is not saved yet.

@@ -325,7 +325,13 @@ fn claims_seat(cx: &Context, from: &Name, status: &PeerStatus) -> bool {
 /// just been replaced. If A called the copy back, it would join the rehearsal.
 fn address_of_claimant(cx: &Context, caller: &Name, theirs: &Membership) -> Option<String> {
     let seat = theirs.members.iter().find(|member| member.name == *caller)?;
-    cx.has_seat_in(theirs).then(|| seat.peer_address.clone())
+    (cx.has_seat_in(theirs) || may_await_us(cx, theirs)).then(|| seat.peer_address.clone())
+}
+
+/// A rebooted sole voter [asks](crate::safety::sole_voter::awaited) even the members that it has removed.
+fn may_await_us(cx: &Context, theirs: &Membership) -> bool {
+    mutant!(EmptyDiskIgnoresSoleVoter => return false);
+    theirs.voters().count() == 1 && theirs.former_names.contains(&cx.config.name)
 }
 
 /// Why this peer is not one of ours, if it is not. If it is our own command line that is wrong,

@@ -24,7 +24,7 @@ use crate::holders::TTL_SECONDS_MAX;
 use crate::host::process::{Process, Work};
 use crate::latency::LatencyProfile;
 use crate::machine::{Io, IoDelays, MachineSet, name_of, number_of};
-use crate::recovery::{adopt_waiting_nodes, rejoin_contradicted_nodes, unlist_empty_outsiders};
+use crate::recovery::{adopt_waiting_nodes, rejoin_contradicted_nodes};
 use crate::trace::{self, note};
 use crate::violation::{Checked, broken, require};
 use crate::world::{Event, World};
@@ -236,7 +236,6 @@ fn await_healing(
             world.stop_and_restart(machine, Stop::Kill)?;
         }
         rejoin_contradicted_nodes(world)?;
-        unlist_empty_outsiders(world)?;
         if has_only_a_bare_majority(world) {
             adopt_waiting_nodes(world, &(0..world.machines.len()).collect::<Vec<_>>())?;
         }

@@ -61,17 +61,3 @@ fn an_old_copy_that_knows_the_only_voter_as_removed_joins_once_its_data_is_set_a
         world.await_service(1)
     });
 }
-
-/// The founder has been removed, and runs on an empty disk with its first settings, which name nobody else.
-#[test]
-#[should_panic(expected = "it never happens that the rebooted voter leads")]
-fn a_rebooted_sole_voter_hears_a_removed_node_that_runs_on_an_empty_disk() {
-    heals(&Plan::plain(Strict, 1), |world| {
-        repeat_until_voters(world, Fault::Add { machine: 1, learner: false }, 2)?;
-        repeat_until_voters(world, Fault::Remove { machine: 0 }, 1)?;
-        world.run_for(A_WHILE)?;
-        world.restart(&[0], Stop::Kill, &[DiskFault::Emptied])?;
-        world.restart(&[1], Stop::PowerLoss, &[])?;
-        world.until("the rebooted voter leads", |it| it.leader() == Some(1))
-    });
-}

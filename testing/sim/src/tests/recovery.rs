@@ -402,3 +402,21 @@ pub fn a_sole_voter_whose_older_copy_was_adopted_reboots_beside_a_removed_member
         world.await_service(0)
     });
 }
+
+/// The founder has been removed, and runs on an empty disk with its first settings, which name nobody else.
+#[test]
+pub fn a_rebooted_sole_voter_hears_a_removed_node_that_runs_on_an_empty_disk() {
+    catches(
+        Mutant::EmptyDiskIgnoresSoleVoter,
+        Promise::Liveness,
+        &Plan::plain(Strict, 1),
+        |world| {
+            repeat_until_voters(world, Fault::Add { machine: 1, learner: false }, 2)?;
+            repeat_until_voters(world, Fault::Remove { machine: 0 }, 1)?;
+            world.run_for(A_WHILE)?;
+            world.restart(&[0], Stop::Kill, &[DiskFault::Emptied])?;
+            world.restart(&[1], Stop::PowerLoss, &[])?;
+            world.until("the rebooted voter leads", |it| it.leader() == Some(1))
+        },
+    );
+}

@@ -12,6 +12,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ForgetOverruledTestimony => recovery::a_sole_voter_whose_older_copy_was_adopted_reboots_beside_a_removed_member,
         Mutant::ShowUnsavedMembership => membership::an_acknowledged_removal_outlasts_a_power_cut,
         Mutant::JoinAnyCaller => staging::an_empty_disk_joins_no_caller_that_its_own_cluster_does_not_know,
+        Mutant::EmptyDiskIgnoresSoleVoter => recovery::a_rebooted_sole_voter_hears_a_removed_node_that_runs_on_an_empty_disk,
         Mutant::NoAckWindow => doubt::voids_cover_every_lost_index_however_slow_the_fsyncs_were,
         Mutant::InitWithMajority => doubt::two_empty_disks_of_three_create_no_second_cluster,
         Mutant::InitWithoutListening => doubt::a_sole_initial_member_on_an_empty_disk_refuses_an_init_that_comes_as_it_starts,
