@@ -187,3 +187,22 @@ impl raft::Storage for LogView {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }
+
+/// A known issue. Its follower refuses the entry each time, and nothing makes the leader read its log instead.
+#[test]
+#[should_panic(expected = "it is sent again")]
+fn a_leader_does_not_send_an_entry_that_its_memory_has_corrupted() {
+    // This deletes one key, which lies in the body and fails its hash.
+    let payload = [&[8, 11, 0, 0, 0, 4, 1, 0][..], &[0; 8], b"k"].concat().into();
+    let entry = Entry {
+        index: Index(1),
+        term: tidemark_log::Term(1),
+        kind: tidemark_kv::kind::EFFECTS,
+        payload,
+    };
+    assert!(tidemark_kv::has_corrupt_body(entry.kind, &entry.payload));
+    let mut view = LogView::new(Terms::default());
+    view.append(entry, 0);
+    let sent = raft::Storage::entries(&view, 1, 2, None, GetEntriesContext::empty(true));
+    assert!(sent.is_err(), "it is sent again");
+}
