@@ -17,7 +17,7 @@ Waiting for all voters makes a recount unnecessary, since the candidate that hol
 - The bound included the floor of a member in doubt. Three rebooted members with one damaged tail then waited, which `library-members-openraft` forbids. So one old disk beside one damaged log is not covered.
 
 **Checks.** The last version passed 560 random histories with 655 rollbacks to a founder's first disk. Each of those comes while the cluster is at rest, so they mostly check that it serves again.
-It has been through no model and no tester. The raft-rs gate had six holes at that stage.
+It has been through no model. A tester then found [a hang and a gap](../bugs/the-openraft-gate-waited-for-a-log-in-doubt.md).
 
 **Cost.** A host must change, so one that was written for version 0.1 keeps the bug. If a majority reboots while a voter is gone, the cluster waits for `Gate::vouch_for_disk`.
 

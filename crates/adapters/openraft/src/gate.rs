@@ -140,7 +140,8 @@ impl<C: RaftTypeConfig> Gate<C> {
     ) -> Result<Testimony<C>, Fatal<C>> {
         let (vote, reached) = {
             let stored = &self.state.lock().stored;
-            (stored.vote.clone(), stored.reached.clone())
+            // A member in doubt cannot be elected, so nobody may wait for its log.
+            (stored.vote.clone(), stored.reached.clone().filter(|_| *self.is_doubt_over.borrow()))
         };
         let members = raft.with_raft_state(|it| it.membership_state.effective().clone()).await?;
         Ok(Testimony { vote, reached, members: (*members).clone() })

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::BasicNode;
+use openraft::entry::RaftEntry;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::{BasicNode, LogId};
 use tidemark_log::FaultDisk;
 use tidemark_log_openraft::Start;
 use tokio::time::timeout;
 
+use crate::doubt::rot_tail;
 use crate::host::{Cluster, Member};
-use crate::{config, new_disk};
+use crate::{Entry, config, new_disk, open_sound};
 
 struct Machines {
     cluster: Cluster,
@@ -89,4 +92,20 @@ async fn rebooted_majority_serves_once_the_operator_vouches_for_it() {
         machines.start(id, Start::Restart).await.gate.vouch_for_disk();
     }
     machines.cluster.add(0).await;
+}
+
+#[tokio::test]
+async fn rebooted_members_do_not_wait_for_a_longer_log_that_is_in_doubt() {
+    let machines = Machines::found(3).await;
+    machines.power_off(&[1, 2, 3]).await;
+    let mut store = open_sound(&machines.disks[&1], Start::Restart);
+    let last = store.get_log_state().await.unwrap().last_log_id.unwrap();
+    let unsent = (1..10).map(|it| Entry::new_blank(LogId::new(last.leader_id, last.index + it)));
+    store.blocking_append(unsent).await.unwrap();
+    drop(store);
+    rot_tail(&machines.disks[&1]);
+    for id in 1..=3 {
+        machines.start(id, Start::Restart).await;
+    }
+    timeout(Duration::from_secs(60), machines.cluster.add(0)).await.expect("nobody is elected");
 }
