@@ -559,3 +559,17 @@ pub fn a_node_that_finds_a_fork_of_its_term_halts_and_keeps_its_entries() {
         Ok(())
     });
 }
+
+/// The three cannot tell this from a restore whose hypervisor has moved the clock on.
+#[test]
+fn three_of_five_serve_although_one_of_them_has_stood_still() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, holder, paused, behind @ ..] = world.come_to_rest::<5>()?;
+        world.isolate(&behind);
+        world.inject(Fault::Pause { machine: paused, lasts: 2 * STANDSTILL })?;
+        world.switch_off(&[leader, holder])?;
+        world.run_for(3 * STANDSTILL)?;
+        world.isolate_only(&[]);
+        world.await_service(paused)
+    });
+}
