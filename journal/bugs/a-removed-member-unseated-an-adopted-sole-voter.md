@@ -6,6 +6,6 @@
 
 **Cause.** A removed member that still ran remembered it further along. A rebooted sole voter believes even such a witness, and nothing recorded that the operator had already overruled this one.
 
-**Fix.** A process for which the operator has vouched saves that testimony, and later ones ignore exactly that. A removed member that is silent until after the next reboot is still believed, since the operator may not have known what it knows.
+**Fix.** A process for which the operator has vouched saves that testimony, and later ones ignore exactly that. A removed member that this process never hears is still believed, since the operator may not have known what it knows. That stays open, as `adopted-sole-voter-restarts-before-its-witness-returns`.
 
 **Test.** `a_sole_voter_whose_older_copy_was_adopted_reboots_beside_a_removed_member`, which fails with the mutant `ForgetOverruledTestimony`.

@@ -183,7 +183,7 @@ Two checks had never met users beside large deletes, and were wrong. Neither fai
 | The build | Mixed seeds | Failed |
 |---|---|---|
 | `ff2d2d40` | The first 27,500 | In 10000018642 the node with the longest log hung after a power cut, which was a known issue. In 10000025511 a sole voter found its corruption while the check awaited its leases, so that check was too strict |
-| Just before `8e9a2dd8`, with the changes below | The first 12,000 | In 10000009249 a rebooted sole voter [waited](../decisions/200-evidence-makes-a-node-wait.md) for a removed node that its settings named. That node was up, but an empty disk answers no caller that it does not list. Seed 5342 meets the same [open bug](../bugs/a-sole-voter-waits-for-an-empty-outsider.md) |
+| Just before `8e9a2dd8`, with the changes below | The first 12,000 | In 10000009249 a rebooted sole voter [waited](../decisions/200-evidence-makes-a-node-wait.md) for a removed node that its settings named. That node was up, but an empty disk answers no caller that it does not list. Seed 5342 meets the same [open bug](../bugs/a-sole-voter-waited-for-an-empty-outsider.md) |
 
 No seed lost a write or gave a wrong answer.
 

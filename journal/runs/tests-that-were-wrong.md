@@ -948,6 +948,7 @@ Both were corrected by their author before they were first committed.
 | `a_longer_log_that_cannot_win_is_named_and_holds_up_an_election_until_it_is_stopped` | It required a wait that copying the log now ends. | The copy is lost on its way, so that the wait and its words are still tested. |
 | `three_that_boot_together_keep_the_writes_that_one_of_them_has_forgotten` | The same as `witness_returns`. | The machines stay off for two ticks. |
 | The simulator's `serve_without_a_minority` | Nothing. Seed 1315 came to meet [an open bug](../bugs/a-promotion-holds-up-an-election.md), which has an expected failure of its own. | **Weaker:** it excuses a majority of which no node knows of a promotion. |
+| The simulator's random seeds | Nothing. | A quarter keep marks without commits, as version 0.1 writes them. Their reader called that **weaker** for the new marks. |
 | The simulator's `check_halt` | It called a halt false if the successor's creator was just restarting. | It then reads the creator's saved identity. |
 | `restored-cluster-stuck-by-one-lost-disk`, and likewise `restored-cluster-shrinks-and-never-serves` | Its set-up waited for the promotion that was the bug. | It waits until that node has the state, and gives the seed 3 s to promote it. |
 
