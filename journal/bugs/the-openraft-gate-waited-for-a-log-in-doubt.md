@@ -17,4 +17,4 @@
 Neither was attempted, for lack of time.
 
 - `openraft-back-on-the-old-host`: the first machine's runtime directory vouches for the original of a moved member without any limit. The server's rule would close it: that word lapses after five minutes, and a moved member waits as long.
-- A leader that removes itself is no voter of the newest membership, so the gate does not ask it, although it still counts a forgotten acknowledgement. That comes from reading, and no case has shown it yet.
+- A leader that removes itself is no voter of the newest membership, so the gate does not ask it, although it still counts a forgotten acknowledgement. `openraft-old-disk-beside-a-leaving-leader` shows it. To count that leader's log could make the others wait for a log that cannot be elected.
