@@ -8,13 +8,14 @@
 //! | A *witness*, which is any other member, has the same row after it has applied as much under the same leader | A row that is replaced never comes back with the same revision |
 //! | The donor's history reaches back to the old state, and has no undo record of the key | Each replacement leaves one |
 //!
-//! A member that does not answer proves nothing, and nor does a block that cannot be read. Neither fails the fetch.
+//! A member that is silent or slow proves nothing, and nor does a block that cannot be read. Neither fails the fetch.
 
 use std::ops::ControlFlow;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rust_rocksdb::DB;
 use tidemark_kv::{Table, View};
 use tidemark_log::Index;
@@ -41,6 +42,9 @@ use crate::view::StoreView;
 /// A member that has yet to reach the fetched state's index is asked this often, with this pause.
 const CATCH_UP_TRIES: usize = 20;
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
+/// A witness is given up once its pages have taken this much longer than they would at this many bytes a second.
+const WITNESS_DELAY_MAX: Duration = Duration::from_secs(15);
+const WITNESS_RATE: f64 = 8e6;
 /// Beyond so many dropped rows in about one table, the rest are listed as one range.
 const NAMED_ROWS_MAX: usize = if cfg!(test) { 5 } else { 1000 };
 
@@ -60,6 +64,25 @@ struct Member {
     /// Whether what it says can be a proof.
     is_competent: OnceLock<bool>,
     has_failed: AtomicBool,
+    delay: Mutex<Duration>,
+}
+
+impl Member {
+    /// A node with a fast donor must not return at the speed of the slowest member.
+    fn give_up_if_slow(&self, page_bytes: usize, took: Duration) {
+        let mut delay = self.delay.lock();
+        *delay = (*delay + took)
+            .saturating_sub(Duration::from_secs_f64(page_bytes as f64 / WITNESS_RATE));
+        self.has_failed.fetch_or(*delay > WITNESS_DELAY_MAX, Relaxed);
+    }
+}
+
+/// What the donor's history says of a key during the absence.
+#[derive(PartialEq, Eq)]
+enum Past {
+    Replaced,
+    Untouched,
+    Unknown,
 }
 
 /// What one thread has of one part of the keys.
@@ -133,6 +156,10 @@ impl<'a> Search<'a> {
             return;
         }
         tidemark_task::give_way_sometimes();
+        let past = self.past_of(key, part);
+        if past == Past::Replaced {
+            return;
+        }
         let has_it = |witness: usize| {
             let is_competent = &self.members[witness].is_competent;
             *is_competent.get_or_init(|| self.has_same_leader(witness))
@@ -142,7 +169,7 @@ impl<'a> Search<'a> {
         };
         let dropped = if (1..self.members.len()).any(has_it) {
             &mut part.by_witness
-        } else if self.lacks_undo_record(key, part) {
+        } else if past == Past::Untouched {
             &mut part.by_history
         } else {
             return;
@@ -160,15 +187,21 @@ impl<'a> Search<'a> {
     }
 
     /// The undo record of a hidden row is as old as its clear, and so may be gone.
-    fn lacks_undo_record(&self, record_key: &[u8], part: &mut Part) -> bool {
-        let Some((Table::Keys, key)) = split_row_key(record_key) else { return false };
+    fn past_of(&self, record_key: &[u8], part: &mut Part) -> Past {
+        let Some((Table::Keys, key)) = split_row_key(record_key) else { return Past::Unknown };
         let is_competent = || {
             self.old.known_clears().is_ok_and(|clears| clears.is_empty())
                 && self.history_reaches_back() == Some(true)
         };
         let records = keys_of_records_after(key, self.old.applied().index);
-        *self.members[0].is_competent.get_or_init(is_competent)
-            && matches!(self.first(0, &records, &mut part.pages[0]), Ok(None))
+        if !*self.members[0].is_competent.get_or_init(is_competent) {
+            return Past::Unknown;
+        }
+        match self.first(0, &records, &mut part.pages[0]) {
+            Ok(Some(_)) => Past::Replaced,
+            Ok(None) => Past::Untouched,
+            Err(NoAnswer) => Past::Unknown,
+        }
     }
 
     /// Whether the database that gave the checkpoint has the undo records of all entries after the old state.
@@ -213,7 +246,12 @@ impl<'a> Search<'a> {
         let request = StateRequest::Page(from.to_vec().into());
         let number = if member == 0 { 0 } else { self.donors.count() + member - 1 };
         for _ in (0..CATCH_UP_TRIES).take_while(|_| !has_failed.load(Relaxed)) {
+            let began = Instant::now();
             let Ok(StateReply::Page(page)) = self.donors.ask(number, &request) else { break };
+            if member > 0 {
+                let bytes = page.records.iter().map(|(key, value)| key.len() + value.len()).sum();
+                self.members[member].give_up_if_slow(bytes, began.elapsed());
+            }
             if page.progress.position.index < fetched.index {
                 std::thread::sleep(CATCH_UP_PAUSE);
             } else if page.progress.position.term == fetched.term && page.goes_on_from(from) {
@@ -232,4 +270,13 @@ struct NoAnswer;
 
 fn only(key: &[u8]) -> KeyRange {
     key.to_vec()..[key, &[0]].concat()
+}
+
+#[test]
+fn a_slow_witness_is_given_up_and_a_fast_one_never() {
+    for (millis, pages, is_given_up) in [(400, 50, true), (20, 100_000, false)] {
+        let witness = Member::default();
+        (0..pages).for_each(|_| witness.give_up_if_slow(256 << 10, Duration::from_millis(millis)));
+        assert_eq!(witness.has_failed.load(Relaxed), is_given_up);
+    }
 }

@@ -1,6 +1,7 @@
 //! A node returns from a donor that has missed some writes, or from one that has only deleted keys.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -20,6 +21,7 @@ struct Members {
     stores: [Store; 3],
     serial: Serial,
     is_witness_up: bool,
+    was_witness_asked: AtomicBool,
     dirs: [TempDir; 3],
 }
 
@@ -29,6 +31,7 @@ impl Donors for Members {
     }
 
     fn ask(&self, member: usize, request: &StateRequest) -> Result<StateReply, String> {
+        self.was_witness_asked.fetch_or(member > 0, Relaxed);
         let is_up = member == 0 || self.is_witness_up;
         is_up.then(|| self.stores[1 + member].answer(request)).ok_or_else(|| "it is down".into())
     }
@@ -40,7 +43,13 @@ impl Members {
         let config = StoreConfig { history, ..StoreConfig::small() };
         let open = |dir: &TempDir| Store::open(dir.path(), config.clone(), Arc::new(|_| true));
         let stores = dirs.each_ref().map(|dir| open(dir).unwrap());
-        Self { stores, serial: Serial::default(), is_witness_up, dirs }
+        Self {
+            stores,
+            serial: Serial::default(),
+            is_witness_up,
+            was_witness_asked: false.into(),
+            dirs,
+        }
     }
 
     fn filled(mut self) -> Self {
@@ -149,4 +158,13 @@ fn a_witness_that_is_behind_and_a_history_that_is_inherited_prove_nothing() {
     let staged = members.stores[0].fetch(&members, FetchPlan::default()).unwrap();
     assert_eq!(members.stores[0].install(staged), Ok(true));
     assert_eq!(members.stores[0].differing_rows(), 0);
+}
+
+#[test]
+fn no_witness_is_asked_about_deletes_that_the_donors_history_shows() {
+    for history in [HISTORY, Duration::ZERO] {
+        let mut members = Members::new(history, true).filled();
+        assert!(members.return_after_deletes().is_empty());
+        assert_eq!(members.was_witness_asked.load(Relaxed), history.is_zero());
+    }
 }
