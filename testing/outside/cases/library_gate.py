@@ -1,20 +1,69 @@
 """The gate that keeps a rebooted openraft member out of quorums."""
 
+import contextlib
+import itertools
+import json
+import random
 import shutil
+import socket
 import time
 
 from cases import case
-from cases.library_finds import OpenRaft, found_openraft, write
-from rig import Rig, control, require, until
+from cases.library_finds import Network, OpenRaft, found_openraft, write
+from rig import background, control, premise, require, until
+
+
+def image(member):
+    return {path: path.read_bytes() for path in member.dir.iterdir() if path.is_file()}
+
+
+def boot_on(member, old):
+    """Reboots it. If the case is armed, its disk has gone back to that image."""
+    member.reboot()
+    if member.rig.armed:
+        for path in image(member).keys() - old.keys():
+            path.unlink()
+        for path, data in old.items():
+            path.write_bytes(data)
+    member.start()
+
+
+def brief(members):
+    return [{key: m.status().get(key) for key in ("vote", "last", "leads", "doubt")} for m in members]
+
+
+class Links:
+    """A proxy before each member. It drops the requests that `passes` refuses, and changes none."""
+
+    def __init__(self, rig, count):
+        self.passes = lambda to, name, body: True
+        self.members = [OpenRaft(rig, id, port=100 + id).start("new") for id in range(1, count + 1)]
+        for m in self.members:
+            background(self.accept, socket.create_server(("127.0.0.1", 7000 + m.id)), m)
+
+    def accept(self, listener, member):
+        while True:
+            background(self.carry, listener.accept()[0], member)
+
+    def carry(self, stream, member):
+        with stream, contextlib.suppress(OSError, ValueError):
+            name, body = json.loads(stream.makefile().readline())
+            if self.passes(member, name, body) and (answer := member.call(name, body)) is not None:
+                stream.sendall(json.dumps({"ok": answer}).encode() + b"\n")
+
+    def found(self, voters):
+        first = self.members[0]
+        first.call("init", [m.id for m in voters])
+        premise(write([first], "first", 5), "the founder does not lead")
+        return self.members
 
 
 @case("openraft-damaged-log-is-the-longest")
-def damaged_log_is_the_longest(rig: Rig) -> str:
+def damaged_log_is_the_longest(rig):
     """Three members lose power, the leader last, so that it has a few entries more. Its last one is damaged (disarmed: it is not).
     All three start again. Two of them are sound, and every voter answers, so the cluster must take writes."""
     members = a, b, c = found_openraft(rig)
-    b.reboot()
-    c.reboot()
+    b.reboot(), c.reboot()
     for i in range(3):
         a.call("write", f"unanswered-{i}".ljust(200), 0.05)
     a.reboot()
@@ -22,12 +71,45 @@ def damaged_log_is_the_longest(rig: Rig) -> str:
         a.spoil("unanswered-2")
     for m in members:
         m.start()
-    require(write(members, "after", 20), lambda: f"no write in 20 s, with all three up: {[m.status() for m in members]}")
+    require(write(members, "after", 20), lambda: f"no write in 20 s, with all three up: {brief(members)}")
     return "the cluster takes writes"
 
 
+@case("openraft-old-disk-beside-a-leaving-leader")
+def leaving_leader(rig):
+    """A leads, and removes itself from four voters. Only B gets that entry, and then a sale. B boots on a disk from between the two (disarmed:
+    on its own), and A cannot reach it. A reaches C again, and acknowledges the sale. A and C are then stopped. B and D must not forget it."""
+    links = Links(rig, 4)
+    a, b, c, d = links.found(links.members)
+    last = a.status()["last"] + 1
+
+    def is_early(name, body):
+        return name == "testify" or name == "append" and all(it["log_id"]["index"] < last for it in body["entries"])
+
+    links.passes = lambda to, name, body: is_early(name, body) or (to, name) == (b, "append")
+    background(a.call, "voters", [b.id, c.id, d.id], 30)
+    premise(until(lambda: b.status()["last"] == last, 5), f"B lacks entry {last}: {brief(links.members)}")
+    time.sleep(0.2)
+    old, answers = image(b), []
+    background(lambda: answers.append(a.call("write", "slot-7=alice", 30)))
+    premise(until(lambda: b.status()["last"] == last + 1, 5), "B lacks the sale")
+    time.sleep(0.2)
+    links.passes = lambda to, name, body: to is not b and is_early(name, body)
+    boot_on(b, old)
+    time.sleep(0.3)
+    links.passes = lambda to, name, body: (to, name) == (c, "append")
+    premise(until(lambda: answers, 10) and answers[0], "the sale is not acknowledged")
+    sold = a.state()
+    a.stop(), c.stop()
+    links.passes = lambda to, name, body: True
+    if write([b, d], "slot-7=bob", 10):
+        shown = max(b.state(), d.state(), key=len)
+        require(sold.items() <= shown.items(), f"A acknowledged {sold}, and B and D then applied {shown}")
+    return "the sale stands"
+
+
 @case("openraft-back-on-the-old-host")
-def back_on_the_old_host(rig: Rig) -> str:
+def back_on_the_old_host(rig):
     """B's directory is copied to another machine, where it starts as moved, and sells a slot with A. The move is undone: B starts on its first
     machine, on the original directory. That has not rebooted (disarmed: it has). While A is away, B and C must not forget the sale."""
     a, b, c = found_openraft(rig)
@@ -41,11 +123,83 @@ def back_on_the_old_host(rig: Rig) -> str:
     c.stop()
     control(write([a], "slot-7=alice"), "no sale")
     sold = a.state()
-    a.stop()
-    moved.stop()
+    a.stop(), moved.stop()
     if not rig.armed:
         b.reboot()
     if write([b.start(), c.start()], "slot-7=bob", 8):
         shown = max(b.state(), c.state(), key=len)
         require(sold.items() <= shown.items(), f"A acknowledged {sold}, and B and C then applied {shown}")
     return "the sale stands"
+
+
+@case("openraft-rollbacks-3", count=3)
+@case("openraft-rollbacks-5", count=5)
+def rollbacks(rig, count):
+    """Under writes, members are killed and rebooted, and in each round one boots on an old disk. No acknowledged write may be lost."""
+    seed = random.randrange(1 << 30)
+    members, rng, acked, end = found_openraft(rig, count), random.Random(seed), {}, time.monotonic() + 60
+
+    def client(member):
+        for i in itertools.takewhile(lambda _: time.monotonic() < end, itertools.count()):
+            if index := member.call("write", text := f"{member.id}-{i}", 0.3):
+                acked[text] = index
+            time.sleep(0.02)
+
+    def have(wanted):
+        return all(wanted <= m.state().items() for m in members)
+
+    for m in members:
+        background(client, m)
+    rounds = 0
+    while time.monotonic() < end:
+        rounds += 1
+        victim, *others = rng.sample(members, rng.randint(1, count))
+        victim.stop()
+        old = image(victim)
+        victim.start(), time.sleep(rng.random() * 1.5)
+        for m in others:
+            rng.choice([m.stop, m.reboot])(), time.sleep(rng.random() / 3)
+        boot_on(victim, old)
+        for m in others:
+            m.start(), time.sleep(rng.choice([0, 1.2]))
+        require(write(members, "mark", 20), lambda: f"seed {seed}: no write: {brief(members)}")
+        wanted = {(index, text) for text, index in dict(acked).items()}
+        require(until(lambda wanted=wanted: have(wanted), 20), lambda: f"seed {seed}: writes are missing: {brief(members)}")
+    return f"seed {seed}: {rounds} rollbacks, {len(acked)} writes"
+
+
+@case("raft-rs-back-on-the-old-host")
+def raft_rs_back_on_the_old_host(rig):
+    """As openraft-back-on-the-old-host, under raft-rs."""
+    network = Network(rig)
+    a, b, c = network.found()
+    a.do("propose", "first"), network.tick(30)
+    b.stop()
+    first_host = b.dir, b.runtime
+    b.dir, b.runtime = shutil.copytree(b.dir, rig.root / "elsewhere/log"), rig.root / "runtime-elsewhere"
+    b.start("moved"), a.do("propose", "moved"), network.tick(30)
+    c.stop()
+    a.do("propose", "slot-7=alice"), network.tick(3)
+    control("slot-7=alice" in (sold := a.state()).values(), "no sale")
+    a.stop(), b.stop()
+    b.dir, b.runtime = first_host
+    if not rig.armed:
+        b.reboot()
+    b.start(), c.start()
+    if c.lead():
+        c.do("propose", "slot-7=bob"), network.tick(3)
+        require(sold.items() <= c.state().items(), f"A acknowledged {sold}, and B and C then applied {c.state()}")
+    return "the sale stands"
+
+
+@case("openraft-sole-voter-awaits-a-learner")
+def sole_voter_awaits_a_learner(rig):
+    """The only voter reboots while its learner is down (disarmed: up). Every voter answers, so it must take writes."""
+    a, = found_openraft(rig, 1)
+    learner = OpenRaft(rig, 2).start("new")
+    control(a.call("learner", learner.id), "no learner")
+    if rig.armed:
+        learner.stop()
+    a.reboot()
+    require(write([a.start()], "after", 15), lambda: f"no write in 15 s: {brief([a])}")
+    return "it takes writes"
