@@ -6,9 +6,6 @@
 
 **Cause** A call that found its key wrote its value as it joined. Nothing undid that, and the key's creator could no longer withdraw.
 
-**Fix** Such a call [writes only to win](../decisions/290-a-guest-writes-only-to-win.md). That decision also shows what remains, and why.
+**Still open** We let such a call [write only to win](../decisions/290-a-guest-writes-only-to-win.md). That caused [a worse bug](an-election-published-an-abandoned-value.md), and was undone.
 
-**Test** `a_campaign_that_fails_leaves_the_other_with_its_lease_free_to_win_or_leave`, which failed before the fix.
-
-**Cost** If the first call's key was never withdrawn, observers see its value for a moment before the retry's. A retry that overtakes the first call's withdrawal joins anew at the end of the queue.
-Of several calls that wait with one lease and different values, some may fail with `UNKNOWN`.
+**Test** Both cases are expected failures. The fix's own test went with it.

@@ -30,6 +30,6 @@ So being the last writer of a key that is not at the head proves nothing.
 
 A retry now loses its place if the first call withdraws later, as it always did if that withdrew sooner. A key whose creator's node was killed outlasts a cancelled retry, which fails with `UNKNOWN`.
 A guest that has waited joins anew only while an earlier contender is left, which proves that nobody won with the key. Otherwise it fails with `UNAVAILABLE`.
-A `Campaign` with another value must still [write that as it joins](../bugs/a-stale-campaign-overwrote-the-winner.md). Nobody then withdraws the key. [Decision 290](290-a-guest-writes-only-to-win.md) has since removed that exception.
+A `Campaign` with another value must still [write that as it joins](../bugs/a-stale-campaign-overwrote-the-winner.md). Nobody then withdraws the key. [Decision 290](290-a-guest-writes-only-to-win.md) removed that exception, and was undone.
 
 No server can tell that a cancellation has crossed a win on the wire.

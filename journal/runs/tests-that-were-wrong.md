@@ -936,8 +936,8 @@ Both were corrected by their author before they were first committed.
 |---|---|---|
 | `rot-everywhere` | Its five scans came in turn, and each was longer than the last, without bound at 40,000 writes/s. | They run at once, to one end. The limit for a page is the same. |
 | `make faults-peak` | One cluster outgrew the runner's memory, so nothing was judged. | [It changes clusters](the-peak-run-reaches-a-verdict.md) after 4 million writes. Late scenarios so meet smaller states. |
-| `of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_last` | It required that a call succeeds while the key has another call's value. | Each call that succeeds must show its own value, the overtaken one must fail, and the later value must stay as before. |
-| `stale-campaign-overwrites-the-winner`, `stale-campaign-undoes-a-proclamation` | Their set-up waited for the retry's value to be written before its turn. | It waits 3 s for that, and requires only that the retry is still open. Their verdict is unchanged. |
+| `of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_last` | It required that a call succeeds while the key has another call's value. | Each call that succeeds must show its own value, the overtaken one must fail, and the later value must stay as before. **This was weaker, and is undone.** The old test had caught [a regression](../bugs/an-election-published-an-abandoned-value.md), and was edited to expect it. |
+| `stale-campaign-overwrites-the-winner`, `stale-campaign-undoes-a-proclamation` | Their set-up waited for the retry's value to be written before its turn. | It waits 3 s for that, and requires only that the retry is still open. Their verdict is unchanged. **This is undone too,** since the set-up was right. |
 
 ## Changes that came with the commit in the ack mark
 

@@ -54,9 +54,7 @@ def stale_campaign(rig: Rig, pauses: bool) -> str:
     old.cancel()
     time.sleep(1)
     waiting = new.future(encode((1, "e"), (2, lease), (3, "new")))
-    # etcd's call writes its value at once, and ours only when it wins.
-    until(lambda: value() == b"new", 3)
-    control(not waiting.done(), "the second call does not wait")
+    control(until(lambda: value() == b"new", 10), "the second call has not queued")
     time.sleep(0.5)
     if pauses:
         first.pause()

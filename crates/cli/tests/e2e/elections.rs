@@ -29,11 +29,6 @@ async fn grant(client: &Client) -> i64 {
     client.lease_client().grant(600, None).await.unwrap().id()
 }
 
-async fn published(client: &Client) -> String {
-    let reply = client.election_client().leader("berth").await.unwrap();
-    reply.kv().unwrap().value_str().unwrap().to_owned()
-}
-
 /// Waits until the keys in the queue have been written so many times in all.
 async fn await_versions(client: &Client, expected: i64) {
     eventually("the queue", async || {
@@ -288,38 +283,12 @@ async fn of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_la
         let prompt = calls.remove(is_old_held_back.into());
         follower.freeze();
         client.unlock(held.key()).await.unwrap();
-        within_limit("the campaign", prompt).await.unwrap().unwrap();
-        let won_with = if is_old_held_back { "new" } else { "given up" };
-        assert_eq!(published(&client).await, won_with);
-        follower.thaw();
-        let held_back = within_limit("the campaign", calls.remove(0)).await.unwrap();
-        assert_eq!(held_back.is_err(), is_old_held_back);
-        assert_eq!(published(&client).await, "new");
-        client.lease_revoke(lease).await.unwrap();
-    }
-}
-
-#[tokio::test]
-async fn a_campaign_that_fails_leaves_the_other_with_its_lease_free_to_win_or_leave() {
-    let cluster = Cluster::start(1, "").await;
-    let node = &cluster.nodes[0];
-    let mut client = node.connect().await;
-    let held = lock(&client, grant(&client).await).await.unwrap().unwrap();
-    for leaves in [true, false] {
-        let (lease, mut candidate) = (grant(&client).await, client.clone());
-        let call = tokio::spawn(async move { candidate.campaign("berth", "wanted", lease).await });
-        await_versions(&client, 2).await;
-        let request = json!({"name": base64("berth"), "lease": lease, "value": base64("given up")});
-        let hasty = Curl::new(&node.client, "-H Grpc-Timeout:500m");
-        assert_ne!(hasty.post("election/campaign", &request).await.0, 200);
-        if leaves {
-            call.abort();
-            await_versions(&client, 1).await;
-        } else {
-            client.unlock(held.key()).await.unwrap();
+        for call in [prompt, calls.remove(0)] {
             within_limit("the campaign", call).await.unwrap().unwrap();
-            assert_eq!(published(&client).await, "wanted");
+            assert_eq!(client.leader("berth").await.unwrap().kv().unwrap().value(), b"new");
+            follower.thaw();
         }
+        client.lease_revoke(lease).await.unwrap();
     }
 }
 

@@ -1,20 +1,20 @@
 //! The queue behind a lock or an election. Each contender has the key `NAME/LEASE`, and the oldest key wins.
 //!
 //! Calls with one lease share a key: a client times out at node A, asks again at B, and gets the lock. If A then
-//! deleted the key, the next contender would get the lock too. One invariant prevents that:
+//! deleted the key, the next contender would get the lock too. Three rules prevent that:
 //!
-//! **A call writes the key only to create it or to win, and deletes it only if nobody else has written it.**
-//!
-//! A call that finds the key is a *guest*. It leaves no trace unless it wins, and joins anew if the creator withdraws.
-//! A client's own mutex writes the key as soon as it finds it (see [`contender_key`]), since that of Go's client 3.4 never
-//! looks at its key again, and would win without it.
+//! - A call wins only if it was the last to write the key. A client's own mutex writes it too: see [`contender_key`].
+//! - A call that gives up deletes the key only if nobody else has ever written it. The mutex of Go's client 3.4 never looks at
+//!   its key again, and would win without it. So a call that finds the key is a *guest*: it never deletes the key, and
+//!   joins anew if its creator withdraws.
+//! - A call writes its value once, as it joins, and only over a row that it has seen while its client was still there.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_core::{Failure, LockError};
 use tidemark_etcd::election::LeaderKey;
-use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
+use tidemark_etcd::pb::compare::{CompareTarget, TargetUnion};
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response;
@@ -46,7 +46,7 @@ pub(super) async fn acquire(
         lease = session.call::<pb::LeaseGrantResponse>(Request::Command(request)).await?.0.id;
     }
     let place = LeaderKey { key: contender_key(&name, lease).into(), name, rev: 0, lease };
-    let mut contender = Contender { session, place, value, owned_at: None, arrived_at: None };
+    let mut contender = Contender { session, place, value, owned_at: None };
     match contender.win().await {
         Ok(header) => Ok((contender.place, header)),
         Err(Failure::Refused(Refusal::LeaseNotFound)) if contender.has_joined() => {
@@ -64,8 +64,6 @@ struct Contender<'a> {
     value: Option<Bytes>,
     /// The revision of its last write, if it had then made every write of the key.
     owned_at: Option<i64>,
-    /// The revision at which it first created or found the key.
-    arrived_at: Option<i64>,
 }
 
 /// How a call has entered the queue.
@@ -73,7 +71,7 @@ enum Entrance {
     /// It has written the key, which is at the head.
     Won(Option<ResponseHeader>),
     Wrote,
-    /// It has found the key, and so has had no effect yet.
+    /// It has found the key as it wants it, and so has had no effect yet.
     Found,
 }
 
@@ -113,22 +111,29 @@ impl Contender<'_> {
         }
     }
 
-    /// Creates the key, or else becomes a guest.
+    /// Creates the key, or else becomes a guest. A guest leaves the key alone unless it brings another value, because after
+    /// a write nobody could withdraw it.
     async fn join(&mut self) -> Result<Entrance, Failure> {
         let put = put(&self.place, self.value.clone().unwrap_or_default());
-        let mut head = Some(range(keys_only(oldest(&self.place.name))));
+        let (mut seen_at, mut head) = (0, Some(range(keys_only(oldest(&self.place.name)))));
         loop {
-            match self.write(0, put.clone(), head.clone()).await {
+            match self.write(seen_at, put.clone(), head.clone()).await {
                 Ok(reply) if row(&reply, 2).is_some_and(|oldest| oldest.key == self.place.key) => {
                     return Ok(Entrance::Won(reply.header));
                 }
                 Ok(reply) if reply.succeeded => return Ok(Entrance::Wrote),
-                Ok(reply) => {
-                    let own = row(&reply, 0).ok_or(LockError::SessionExpired)?;
-                    self.place.rev = own.create_revision;
-                    self.session.undo_on_failure(self.withdrawal());
-                    return Ok(Entrance::Found);
-                }
+                Ok(reply) => match row(&reply, 0) {
+                    // A call that joins anew is older than whichever has made that key.
+                    Some(own)
+                        if self.has_joined()
+                            || self.value.as_ref().is_none_or(|value| *value == own.value) =>
+                    {
+                        self.place.rev = own.create_revision;
+                        self.session.undo_on_failure(self.withdrawal());
+                        return Ok(Entrance::Found);
+                    }
+                    own => seen_at = own.map_or(0, |own| own.mod_revision),
+                },
                 // A write that reads a long queue is costly, and conflicts with every other that joins it.
                 Err(Failure::Overloaded | Failure::Refused(Refusal::Contended))
                     if head.is_some() =>
@@ -142,6 +147,9 @@ impl Contender<'_> {
 
     /// Puts the key if its `mod_revision` is `seen_at`, and then reads it and makes any `other` read. Otherwise this only
     /// reads the key.
+    ///
+    /// A `Campaign` is held up at node A, and its client calls B with another value. If A's put were not conditional, it
+    /// could land after B's, and the election would publish the value that was given up.
     async fn write(
         &mut self,
         seen_at: i64,
@@ -154,7 +162,7 @@ impl Contender<'_> {
         let txn = TxnRequest {
             compare: vec![is_written_at(place, seen_at)],
             success: [put, get(place)].into_iter().chain(other).collect(),
-            failure: vec![get(place)],
+            failure: vec![range(RangeRequest { key: place.key.clone(), ..Default::default() })],
         };
         let reply = if has_joined {
             insist(session, txn).await?
@@ -163,7 +171,6 @@ impl Contender<'_> {
         } else {
             session.txn(txn).await?
         };
-        self.arrived_at.get_or_insert(revision(&reply));
         if reply.succeeded {
             self.place.rev = row(&reply, 1).ok_or(LockError::SessionExpired)?.create_revision;
             self.owned_at = (seen_at == self.owned_at.unwrap_or(0)).then(|| revision(&reply));
@@ -190,8 +197,8 @@ impl Contender<'_> {
 
     /// Each contender watches only the one before it, so a release wakes one call. A guest also watches its own key.
     ///
-    /// The [claim](Self::claim) is left out if reads prove that it would change nothing, because observers would be shown the
-    /// winner twice.
+    /// A win is a [write](Self::write) that keeps the value, and is refused if the lease has ended. It is left out if reads prove that it would
+    /// change nothing, because observers would be shown the winner twice.
     async fn wait(&mut self) -> Result<End, Failure> {
         let previous = RangeRequest {
             sort_order: SortOrder::Descend.into(),
@@ -226,33 +233,12 @@ impl Contender<'_> {
             {
                 return Ok(End::Won(seen.header));
             } else {
-                let written = self.claim(own.mod_revision).await?;
+                let written = self.write(own.mod_revision, touch(&self.place), None).await?;
                 if written.succeeded {
                     return Ok(End::Won(written.header));
                 }
             }
         }
-    }
-
-    /// Wins by rewriting the row of revision `seen_at`, which is refused if the lease has ended.
-    ///
-    /// A `Campaign` wins only with its own value, and never replaces one that was written after it arrived. It waits at a paused
-    /// node, while its client wins elsewhere and proclaims. On waking, it would otherwise publish the value that was given up.
-    async fn claim(&mut self, seen_at: i64) -> Result<TxnResponse, Failure> {
-        let Some(value) = self.value.clone() else {
-            return self.write(seen_at, touch(&self.place), None).await;
-        };
-        if self.arrived_at < Some(seen_at) {
-            let differs = Compare {
-                result: CompareResult::NotEqual.into(),
-                ..equals(&self.place.key, CompareTarget::Value, TargetUnion::Value(value.clone()))
-            };
-            if insist(self.session, if_then(differs, Vec::new())).await?.succeeded {
-                let why = "another call with this lease has published another value";
-                return Err(Failure::OutcomeUnknown(why.to_owned()));
-            }
-        }
-        self.write(seen_at, put(&self.place, value), None).await
     }
 }
 
