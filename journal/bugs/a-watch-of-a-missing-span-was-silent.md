@@ -10,4 +10,4 @@
 
 **Test** The case, and the end-to-end test of missing spans, which now requires that error.
 
-**Cost** The other watchers of that stream end too.
+**Cost** The other watchers of that stream end too. A tester showed that the Go client does not resume them: `missing-span-ends-a-clients-other-watches`. That regression stays, because a silent watch was worse than an error.
