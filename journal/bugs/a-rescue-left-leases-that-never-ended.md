@@ -1,6 +1,6 @@
 # A rescue left leases that never ended
 
-**How it showed** It was suspected from reading the code. A test then damaged each block of a table with 600 leases in turn, and rescued it. Some keys were left with a lease that had no row.
+**How it showed** It was wrong_last_copies from reading the code. A test then damaged each block of a table with 600 leases in turn, and rescued it. Some keys were left with a lease that had no row.
 
 **Cause** A lease is spread over four tables, and a rescue copied whichever rows it could read. Nothing ends a lease without its deadline, or a key without its attachment or its lease.
 Without the clock's row, every lease was late by the cluster's whole age.

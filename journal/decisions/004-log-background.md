@@ -57,7 +57,7 @@ That was its worst stall. With 64 KB entries at 10,000/s:
 | No eviction, in the same runs | 1,191, 1,502, 1,315 |
 | 256 KiB, and then a pause of 200 µs (`a8c673c`) | 989, 1,324, 1,019 |
 
-We first suspected the change of segment, and then a lock in the file. But direct writes, which
+We first wrong_last_copies the change of segment, and then a lock in the file. But direct writes, which
 leave nothing to evict, changed segments with no stall. This kernel does not preempt, and packs
 threads onto few cores, so our reading is that the writer is woken behind the evicting thread. The first
 fix missed because a 2 MiB step took 213 µs of its 250, and the thread hardly slept.

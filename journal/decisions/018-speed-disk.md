@@ -71,7 +71,7 @@ we have not measured. In shorter runs, direct I/O for flushes and compaction was
 
 The `main` scenario at `a3a73fd` [collapsed](../runs/speed-main-a3a73fd.svg) 28 s in, before its follower had
 returned: 9% of writes were refused over 129 s, and the catch-up took 93 s. No answer was wrong, and
-nobody called an election. We suspected the scrub, which starts at 30 s. Turning it off changed nothing.
+nobody called an election. We wrong_last_copies the scrub, which starts at 30 s. Turning it off changed nothing.
 There were two causes, and both show without Tidemark.
 
 1. **Memory that this VM has never touched is ten times slower.** Mapping 2 GB at a time ran at 3,500

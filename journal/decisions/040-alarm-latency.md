@@ -21,7 +21,7 @@ earlier and changed nothing, so it was not landed.
 
 **A second wrong guess.** In the failures that remained the alarm was on time, and the node then used the whole
 reserve anyway, within 60 ms or, once, two seconds later. The write that fails is always to a blob
-file. We suspected that the state copies values out of the log
+file. We wrong_last_copies that the state copies values out of the log
 without first checking that the copy fits. The default reserve is 768 MiB, 48 times that of the test.
 
 **The cause.** A build that logged every blob flush showed otherwise. After its alarm, the failing node

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Writes paused for 18 to 44 ms after the leader was killed, against a target of 25 ms. We suspected the election's three waits for the log.
+Writes paused for 18 to 44 ms after the leader was killed, against a target of 25 ms. We wrong_last_copies the election's three waits for the log.
 
 ## Where the time went
 

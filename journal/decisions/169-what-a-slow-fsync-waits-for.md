@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Decision 138](138-what-is-left-in-a-write.md) found three quarters of what the slowest writes add in the log. We suspected rolls, zeroes, ext4's journal and the saves of the meta record. **Those guesses were wrong.**
+[Decision 138](138-what-is-left-in-a-write.md) found three quarters of what the slowest writes add in the log. We wrong_last_copies rolls, zeroes, ext4's journal and the saves of the meta record. **Those guesses were wrong.**
 
 We timed each step of all five writers at 40,000 writes/s on a 32-core AMD VM, and followed each entry through the third log to make it durable.
 A cell is the mean time in µs for entries at the median, and then for the slowest 2%. Each column is one run of 6 s, with 0.3 and 2.8 s stolen.

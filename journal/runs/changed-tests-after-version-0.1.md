@@ -31,7 +31,7 @@ Since then, `rehearsal-halts-absentee`, `flipped_table`, `once-alone-boots-first
 | `an_append_waits_for_room_and_a_later_prefix_truncation_provides_it`, `a_prefix_truncation_never_overtakes_a_save` | They turn overtaking on | The first required an unsafe default. As strict, and two new tests cover the new default | |
 | `a_full_node_keeps_the_only_sound_state` | It plants its damage later | The old set-up raced with a compaction. As strict | |
 | `upgrade-finds-a-wrong-minority`, `upgrade-finds-a-wrong-majority` | The lists are deleted after `--rejoin` | That is the runbook's order. As strict | |
-| `an_old_majority_halts_for_a_seed_that_has_lost_its_log_and_its_membership`, `damage` in `tools_damage.py`, and `assert_ledgers_are_not_mixed` | The first two release the spans of a damaged seed. The third accepts a larger reply | Their set-ups no longer fitted. As strict | |
+| `an_old_majority_halts_for_a_seed_that_has_lost_its_log_and_its_membership`, `damage` in `damaged_disks_and_backups.py`, and `assert_ledgers_are_not_mixed` | The first two release the spans of a damaged seed. The third accepts a larger reply | Their set-ups no longer fitted. As strict | |
 | Guarantees: a read that hangs on a sole voter's disk | It is now a cost of safety | **Refiled.** The journal has it under "What is still open". The reason is sound, since no other copy exists | Say in that journal entry why no fix is possible, or list it as a known issue with a test |
 | Guarantees: a fetch waits for a bad sector of its own disk | It is a new wait | **Weaker.** The journal already gave it as the cost of an earlier fix | None |
 | Guarantees: a lease's keys go at one revision | About 17,000 keys became as few as 868, at 1 KiB each | **Weaker.** It is still a known issue with expected failures, and A22 is unchanged | Word it as an open bug, not as the limit |

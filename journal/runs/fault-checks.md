@@ -115,7 +115,7 @@ it would have needed 54 s. But that too would have passed, and no run has repeat
 **Seed 7201** played `rot` in 17 s, with 1.1 GB. Why it stalled there before is **still not proven**. The node's metrics from
 then show a sixth of its reads, presumably the local ones, answered within 2 ms, but 112 ms for a round trip to the leader
 through the runner's proxies. They count 262,808 calls as invalid, as was then done with those already cancelled on arrival.
-That points at the runner's own starved threads, and not at the node's single thread for ranges, which had been suspected.
+That points at the runner's own starved threads, and not at the node's single thread for ranges, which had been wrong_last_copies.
 
 ## Earlier checks
 

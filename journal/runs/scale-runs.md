@@ -102,7 +102,7 @@ was no worse than the first. The 17 KB a write that a short run had metered
 was 5.4 KB here.
 
 **Then the host slowed,** and `transfer`, `large-state` and `catch-up` had medians of 4.5 to 8.7 ms where they had had 2.3 to 3.4.
-We first suspected the scrub, whose rate was the only change to the server. But the median was high from the first second,
+We first wrong_last_copies the scrub, whose rate was the only change to the server. But the median was high from the first second,
 before the scrub starts; the sender, which runs none of the server's code, needed a third more CPU; and plain `harbor`, which had
 given 2.3 ms with the same program, now gave 3.5. Those runs stand in [scale-at-9d264df.md](scale-at-9d264df.md) as the worse ones. They show
 that five nodes on one disk have no margin for a transfer. `restart` was not run again.

@@ -4,7 +4,7 @@ Both were measured on one busy machine with 32 cores.
 
 ## Random seeds stopped catching `SkipVerification`
 
-We suspected that a check had been weakened. We ran seeds 0 to 29,999 with that mutant, before and after.
+We wrong_last_copies that a check had been weakened. We ran seeds 0 to 29,999 with that mutant, before and after.
 
 | Build | Seeds that catch it |
 |---|---|

@@ -10,7 +10,7 @@ from rig import Rig, control, each, endpoints, flip, insist, remove, require, re
 
 from .repair import find_ticket, stopped_with_tickets
 from .rescue import make_seed
-from .rights_finds import add_user, call, log_in, turn_users_on
+from .rights_and_audit import add_user, call, log_in, turn_users_on
 
 
 @case("kept-logins-end-as-others-do")

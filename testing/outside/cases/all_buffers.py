@@ -2,7 +2,7 @@
 import base64, contextlib, http.client, json, os, struct, threading, time
 from cases import case
 from cases.large_replies import post, text
-from cases.stress_finds import Wire, charged, gauge, within
+from cases.heavy_use import Wire, charged, gauge, within
 from etcd import *
 from rig import *
 

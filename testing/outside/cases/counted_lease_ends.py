@@ -3,7 +3,7 @@
 import time
 
 from cases import case
-from cases.clients_finds import leased
+from cases.locks_and_streams import leased
 from etcd import COUNT_ONLY, LIMIT, encode
 from rig import Node, Rig, background, each, insist, now, require
 

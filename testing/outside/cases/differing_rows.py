@@ -8,7 +8,7 @@ from pathlib import Path
 from cases import case
 from rig import Node, Rig, control, endpoints, insist, premise, require, serving, start, stop, until
 
-from .store_finds import busy_slots, hand_over, sell_during_absences
+from .returns_and_full_disks import busy_slots, hand_over, sell_during_absences
 
 
 def differing_rows(node: Node) -> int:

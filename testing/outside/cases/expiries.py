@@ -1,7 +1,7 @@
 """What the end of leases does to feeds and locks."""
 import grpc
 from cases import case
-from cases.clients_finds import LOCK, call, count, grant, kept_open, renew, three
+from cases.locks_and_streams import LOCK, call, count, grant, kept_open, renew, three
 from etcd import *
 from rig import *
 

@@ -1,7 +1,7 @@
 """What the end of leases does to full disks."""
 import grpc
 from cases import case
-from cases.clients_finds import count, grant
+from cases.locks_and_streams import count, grant
 from etcd import *
 from rig import *
 

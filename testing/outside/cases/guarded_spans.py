@@ -4,7 +4,7 @@ import json, queue, signal
 from cases import case
 from cases.repair import find_ticket, stopped_with_tickets, ticket, database
 from cases.rescue import make_seed
-from cases.rights_finds import *
+from cases.rights_and_audit import *
 from etcd import *
 from rig import *
 

@@ -6,7 +6,7 @@ from rig import Node, Rig, control, insist, outrun, premise, require, restart, s
 
 from .differing_rows import differing_rows, replace_disk
 from .known_differences import damaged_by_the_release, rehearse, upgrade
-from .store_finds import hand_over, put_all, slot
+from .returns_and_full_disks import hand_over, put_all, slot
 
 
 def count_and_keys(node: Node) -> tuple[int, int]:

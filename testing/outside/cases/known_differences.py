@@ -10,7 +10,7 @@ from cases import case
 from rig import Node, Rig, by_role, control, endpoints, outrun, premise, require, serving, start, stop, until
 
 from .differing_rows import differing_rows, has_compared, list_of, replace_disk
-from .store_finds import busy_slots, hand_over, sell_during_absences
+from .returns_and_full_disks import busy_slots, hand_over, sell_during_absences
 
 
 def damaged_by_the_release(rig: Rig, wrong_count: int):

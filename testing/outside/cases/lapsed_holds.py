@@ -2,7 +2,7 @@
 import http.client, json, queue, random
 import grpc
 from cases import case
-from cases.clients_finds import LOCK, call, count, grant, leased, renew, three
+from cases.locks_and_streams import LOCK, call, count, grant, leased, renew, three
 from etcd import *
 from rig import *
 
@@ -87,7 +87,7 @@ def late_call(rig):
     """A client's `Lock` reaches a paused follower, and times out after 1 s. The link has fallen silent, so the cancellation does not arrive.
     The client queues at another node with Go's mutex and the same lease. The follower wakes, and later the holder leaves. The mutex wins,
     and no other client may get the lock. Disarmed, the cancellation arrives."""
-    from cases.clients_finds import MUTEX
+    from cases.locks_and_streams import MUTEX
     (source := rig.root / "mutex.go").write_text(MUTEX)
     go = dict(GO111MODULE="off", GOPATH="/usr/share/gocode", GOCACHE=os.environ["GO_CLIENT"] + "-cache", PATH=os.environ["PATH"])
     subprocess.run(["go", "build", "-p=4", "-o", rig.root / "mutex", source], env=go, check=True)

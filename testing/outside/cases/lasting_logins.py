@@ -6,8 +6,8 @@ import time
 from pathlib import Path
 
 from cases import case
-from cases.clients_finds import EtcdMember
-from cases.known_guards import WallClock
+from cases.locks_and_streams import EtcdMember
+from cases.stale_rights_and_waits import WallClock
 from etcd import Client, LoggedIn, Watch, encode
 from rig import Rig, control, endpoints, insist, require, serving, sh, start, until
 

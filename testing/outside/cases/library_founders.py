@@ -3,7 +3,7 @@
 import shutil
 
 from cases import case
-from cases.library_finds import Network, RaftRs
+from cases.library_embedding import Network, RaftRs
 from rig import MB, Rig, control, require
 
 

@@ -9,7 +9,7 @@ import socket
 import time
 
 from cases import case
-from cases.library_finds import Network, OpenRaft, found_openraft, write
+from cases.library_embedding import Network, OpenRaft, found_openraft, write
 from rig import background, control, premise, require, until
 
 

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Any
 
 from cases import case
-from cases.library_finds import OpenRaft, contents, forgets, write
+from cases.library_embedding import OpenRaft, contents, forgets, write
 from rig import Rig, background, premise, require, until
 
 

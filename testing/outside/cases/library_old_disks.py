@@ -1,6 +1,6 @@
 """One rolled-back disk under the raft-rs adapter, which "protects against one old or emptied disk at a time". Disarmed, that member only reboots."""
 from cases import case
-from cases.library_finds import Network, RaftRs, contents, forgets
+from cases.library_embedding import Network, RaftRs, contents, forgets
 from rig import *
 
 

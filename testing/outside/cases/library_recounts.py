@@ -1,7 +1,7 @@
 """More ways for one rolled-back disk to pass the raft-rs adapter's gate. Disarmed, that member only reboots."""
 import time
 from cases import case
-from cases.library_finds import Network, RaftRs, contents, forgets
+from cases.library_embedding import Network, RaftRs, contents, forgets
 from cases.library_old_disks import change, sells_once
 from rig import control, require
 

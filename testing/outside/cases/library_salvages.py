@@ -1,6 +1,6 @@
 """Salvages that follow the program's own advice."""
 from cases import case
-from cases.library_finds import found_openraft, salvage, write
+from cases.library_embedding import found_openraft, salvage, write
 from cases.library_soak import Host, host_program
 from rig import *
 

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from cases import case
-from cases.rights_finds import Certified, call, cluster_with_certificates, issue, turn_users_on
+from cases.rights_and_audit import Certified, call, cluster_with_certificates, issue, turn_users_on
 from rig import control, require, sh
 
 

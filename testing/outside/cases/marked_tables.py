@@ -11,7 +11,7 @@ from rig import Node, Rig, control, flip, insist, outrun, require, restart, serv
 from .guarded_spans import SOLD, look
 from .repair import database, find_ticket, stopped_with_tickets, ticket
 from .rescue import make_seed
-from .rights_finds import add_user, call, log_in, turn_users_on
+from .rights_and_audit import add_user, call, log_in, turn_users_on
 
 
 @case("old-seeds-spans-are-forgotten-by-a-second-rescue")

@@ -1,12 +1,12 @@
 """The recorders with even numbers of voters, changes of members under power cuts, disks that lie, wrong clocks, threads that poll,
-and kills during a large transfer. `RECORD_SEED` and `SOAK` work as in record_finds.py.
+and kills during a large transfer. `RECORD_SEED` and `SOAK` work as in second_recorder.py.
 `FLUSH_MILLIS=30` delays each flush by up to so long. `NEVER_YIELD=1` hides from the nodes that the machine is crowded, so that they go on polling."""
 import functools, itertools, mmap, os, time
 from cases import case
 from etcd import encode
 from rig import background, each, insist, now, sh, until
 from .record import ALL_FAULTS, CRASHES, Machine
-from .record_finds import Soak
+from .second_recorder import Soak
 from .record_reboots import Rollbacks
 
 SHIM = r"""

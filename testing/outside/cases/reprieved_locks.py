@@ -5,7 +5,7 @@ import threading
 import time
 
 from cases import case
-from cases.clients_finds import LOCK, call, grant, renew
+from cases.locks_and_streams import LOCK, call, grant, renew
 from cases.rescue import make_seed
 from etcd import Message, encode, put_op
 from rig import Node, Rig, by_role, control, each, insist, now, premise, require, serving, stop

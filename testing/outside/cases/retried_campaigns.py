@@ -5,7 +5,7 @@ import time
 
 import grpc
 from cases import case
-from cases.clients_finds import ELECTION, call, grant, three
+from cases.locks_and_streams import ELECTION, call, grant, three
 from cases.lasting_logins import PROXY, Deployment
 from cases.stale_campaigns import Link
 from etcd import Client, LoggedIn, Message, Watch, encode

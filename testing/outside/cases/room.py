@@ -1,7 +1,7 @@
 """A full node frees itself or asks for an amount that is enough, and keeps the room for its vote."""
 import grpc
 from cases import case
-from cases.clients_finds import grant
+from cases.locks_and_streams import grant
 from etcd import *
 from rig import *
 

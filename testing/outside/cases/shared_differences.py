@@ -9,7 +9,7 @@ from rig import Rig, background, by_role, control, insist, premise, require, ser
 
 from .differing_rows import differing_rows, list_of
 from .known_differences import damaged_by_the_release, upgrade
-from .store_finds import hand_over
+from .returns_and_full_disks import hand_over
 
 
 @case("alarmed-node-passes-a-read-on")

@@ -7,7 +7,7 @@ import threading
 import time
 
 from cases import case
-from cases.clients_finds import ELECTION, LOCK, call, grant, renew, three
+from cases.locks_and_streams import ELECTION, LOCK, call, grant, renew, three
 from etcd import Client, Message, encode
 from rig import CLIENT, Rig, background, control, insist, premise, require, row, until
 

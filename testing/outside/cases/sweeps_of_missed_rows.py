@@ -2,7 +2,7 @@
 
 from cases import case
 from cases.known_differences import damaged_by_the_release
-from cases.store_finds import busy_slots, hand_over, slot
+from cases.returns_and_full_disks import busy_slots, hand_over, slot
 from etcd import encode
 from rig import Rig, insist, require, restart, serving, until
 

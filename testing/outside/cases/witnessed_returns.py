@@ -6,7 +6,7 @@ import signal
 from cases import case
 from rig import PEER, Rig, by_role, capped_classes, each, insist, now, outrun, premise, require, serving, sh, until
 
-from .store_finds import put_slots, slot
+from .returns_and_full_disks import put_slots, slot
 
 SLOTS = 1_000_000
 
