@@ -45,6 +45,21 @@ A watch with both `prev_kv` and `progress_notify` that loses its right is now to
 
 Of 20,000 mixed seeds from 10000100000, two met [one bug](../bugs/a-sole-voter-waited-for-an-empty-outsider.md). Both pass since its fix.
 
+## The outside check
+
+`make outside` ran on f540ef04, beside `make test`. It **failed**: 790 cases passed, 44 failed as expected, `record-all-features-full-rate` was stopped for lack of time, and these seven remained.
+
+| Case | What happened |
+|---|---|
+| `staging-volume-same-term` | [A regression](../bugs/a-clones-volume-halts-a-sound-member.md) |
+| `small-segments-through-power-cuts` | A node ran out of room. Repeated side by side, it failed three times of four, and twice of four on 49a78895 |
+| `full-disk-last-stretch` | A node ran out of room. It then passed three times on each build. Not traced |
+| `heavy-renewals-on-taken-disks`, `staging-volume-live-5-disguised` | Known issues, whose words did not match their patterns. Not traced |
+| `soak-suspended-relaxed` | With the seed 520519, a node's clock was a month behind its peers' certificates. Not traced |
+| `full-btrfs` | `mkfs.btrfs` was not installed, so it gave no verdict |
+
+`record-rolling-upgrade`, `finish-while-one-goes-back` and `go-back-after-a-recovery` passed from the real e78b4e9b.
+
 ## What the fixes cost
 
 The method is [that of last time](a-second-set-of-testers.md#what-the-fixes-cost), so it shows no cost of fsyncs. No run had a wrong answer or an election. Each cell has the p99 of writes, in ms.
