@@ -239,7 +239,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 
 | What | Verdict | Evidence |
 |---|---|---|
-| The log takes up to seven times `--log-retain` | Not tried | Spare segments are the guess. The manual's formula omits them and the ballast |
+| The log takes up to seven times `--log-retain` | Deliberate | By reading, eight recycled segments, three that are written in advance and a partly trimmed one add 768 MiB. The manual's formula had omitted them, the reserve and the ballast |
 | Past counts took 4 s at a node that had just returned | Not tried | No answer was wrong |
 | Restores, millions of leases, five nodes and kills in a transfer were not tried | In part | [1.1 million keys were exact after 27 transfers](runs/a-second-set-of-testers.md). We found no run of the rest at that size |
 
