@@ -322,7 +322,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A second `LeaseRevoke` succeeds with keys left | Fixed | [It waits for them](bugs/a-closed-lease-kept-its-keys.md), and [only one succeeds](bugs/two-revocations-of-one-lease-succeeded.md) |
 | A return can miss rows of users, leases and clears | Fixed | [The shortcut is deleted](bugs/a-return-missed-changed-rows.md) |
 | A mend spreads wrong rows | In part | *Tried here* on rows that 0.1 had missed. Nodes that knew of the difference refused to mend. Before any comparison, the wrong node mended, and a damaged sound one fetched its state without 2,435 sales |
-| A leader that lacks rows ends a sweep too soon | Open | *Tried here:* 4,829 deleted keys came back on a sound node, until a comparison listed them. See `wrong-leader-ends-a-sweep` |
+| A leader that lacks rows ends a sweep too soon | Fixed | [Each node deletes what the leader has passed over](bugs/a-wrong-leader-ended-a-sweep.md) |
 | The log's tail can undo a rescue's lock | Fixed | [The lock comes last](bugs/the-logs-tail-undid-a-rescue.md). *Tried here* with a new root, and with users turned off and on: nobody got in |
 | A failed join or an unsent win is never withdrawn | Fixed | [All take one way out](bugs/a-lock-had-two-holders-or-none.md). A join whose outcome stays unknown says so |
 | A majority that takes over 1 s counts as absent | Deliberate | *Tried here:* 3 s behind, a node served a revoked root's `Defragment` and `HashKV`, and refused a read and a new member. That is [the stated exception](../docs/guarantees.md#rights) |

@@ -81,8 +81,18 @@ impl Clear {
         Span::new(&self.key, &self.range_end)
     }
 
+    /// The index of the delete's entry, if this is one of a state's [`Clears`].
+    pub fn hidden_at(&self) -> u64 {
+        self.hidden_at
+    }
+
+    /// The lease whose end it is, if it is one's.
+    pub fn ended_lease(&self) -> Option<i64> {
+        self.lease
+    }
+
     /// The keys that may still have hidden rows.
-    pub(crate) fn unswept(&self) -> Span<'_> {
+    pub fn unswept(&self) -> Span<'_> {
         Span::new((&self.key).max(&self.swept_to), &self.range_end)
     }
 

@@ -20,6 +20,7 @@
 //! | `store` | The public interface, and which database is live |
 //! | `sparse` | Builds huge states for benchmarks. It is compiled only with the feature `sparse` |
 //! | `snapshot`, `scrub`, `compare` | Copying the state to a peer or a backup; looking for corruption, and for rows that differ from a peer's |
+//! | `unswept` | Deleting the rows that the leader of a sweep has lacked |
 //! | `readable`, `loss` | Verifying a stopped state, and rescuing what can be read of it; naming the rest |
 //! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
 //! | `database` | One RocksDB together with its blobs |
@@ -73,6 +74,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod trail;
+mod unswept;
 mod varint;
 mod view;
 mod warming;

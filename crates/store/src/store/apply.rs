@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tidemark_formats::ClusterVersion;
-use tidemark_kv::{History, Progress, View, Write, kind, writes_of};
+use tidemark_kv::{History, Progress, Table, View, Write, kind, writes_of};
 use tidemark_log::{Entry, Index, Position};
 
 use super::Store;
@@ -16,10 +16,11 @@ use crate::loss::{KeySpan, refusal_of};
 use crate::renumbering::Renumbering;
 use crate::rocks::layout::{Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of};
 use crate::stats::StoreStats;
+use crate::unswept::Unswept;
 use crate::view::StoreView;
 
 impl Store {
-    /// Applies the entries that follow the last one applied, all or none. It reads nothing.
+    /// Applies the entries that follow the last one applied, all or none. It reads only to check a sweep.
     /// Returns the progress at each [milestone](Progress::is_milestone) among them.
     pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Progress>, StoreError> {
         let mut batch = self.writer.lock();
@@ -204,11 +205,14 @@ impl Store {
                 let write = write?;
                 blobs.add_write(entry, &write);
                 compacted = write.compaction().or(compacted);
-                holes.follow(entry.index, &write);
                 write.apply_to(&mut policy);
-                if let Ok(clears) = &mut clears {
+                if let (Ok(clears), Write::Row(Table::Clears, ..)) = (&mut clears, &write) {
+                    let before = clears.clone();
                     write.update_clears(entry.index, clears)?;
+                    let mut unswept = Unswept { view: &self.view(), batch, holes: &holes };
+                    unswept.delete(entry.index, [&before, clears])?;
                 }
+                holes.follow(entry.index, &write);
                 match write {
                     Write::Undo(_) if !keeps_undo => undo_left_out = Some(entry.index),
                     _ => batch.write(entry.index, &write),

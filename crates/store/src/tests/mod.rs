@@ -22,6 +22,7 @@ mod rescued_tail;
 mod store;
 mod tables;
 mod transfer;
+mod unswept;
 mod views;
 
 use std::path::{Path, PathBuf};
