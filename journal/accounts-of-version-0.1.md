@@ -36,7 +36,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Two machines with one id and host name count as one | Fixed | [Two more signs tell them apart](bugs/twin-machines-counted-as-one.md) |
 | The adapters miss a rolled-back or emptied disk | In part | [Fixed under raft-rs](bugs/an-adapter-voted-on-an-old-disk.md), and for openraft hosts that use [the gate](decisions/287-a-gate-for-openrafts-network.md). Left: `member_that_boots_on_an_old_disk_catches_up_before_it_votes`, `raft-rs-old-disk-from-before-any-learner` |
 | The adapters forget that they were replaced, or accept two losses | In part | [The stop is saved](bugs/a-replaced-majority-served-again.md). Left under openraft: `of_two_members_that_accept_a_loss_and_can_meet_at_most_one_takes_writes` |
-| The adapters miss two histories within one generation | Open, no test | [No fix was tried](bugs/a-replaced-majority-served-again.md) |
+| The adapters miss two histories within one generation | Open | `raft-rs-two-histories-in-one-generation`. [No fix was tried](bugs/a-replaced-majority-served-again.md) |
 | An import keeps a hold that was released meanwhile | Fixed | [It fails the import](bugs/an-import-succeeded-with-less-than-etcd-had.md) |
 | A watch from the future resumes too early | Fixed | [It is created just before its start](bugs/watches-differed-from-etcds.md) |
 | `DATA_LOSS` comes while an unmounted volume has the value | In part | [The advice is fixed](bugs/data-loss-advised-overwriting-too-soon.md). The code stays, since no cluster can tell such a volume from a discarded one |
@@ -44,7 +44,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A rescue drops a lease, or makes it endless | In part | [Endless deadlines are repaired](bugs/the-logs-tail-undid-a-rescue.md). An unreadable lease still gets its longest TTL. Left: `a_lease_without_keys_outlasts_any_bad_block` |
 | A recovery joins a state to another cluster's trimmed log | Fixed | [Rows are compared with entries](bugs/recover-joined-a-state-to-another-clusters-log.md), if the two share any change |
 | A second recovery moves revisions back | Fixed | [Also if every copy of the shift is lost](bugs/a-recovery-gave-one-revision-to-two-writes.md) |
-| A relaxed holder that has lost its log counts as gone | Open, no test | [Every holder has then failed](bugs/a-moved-directory-counted-as-lost.md), which relaxed mode does not promise to survive. The loss is reported, and the state is set aside |
+| A relaxed holder that has lost its log counts as gone | Open | `relaxed-holder-loses-its-log`. [Every holder has then failed](bugs/a-moved-directory-counted-as-lost.md), which relaxed mode does not promise to survive. The loss is reported, and the state is set aside |
 | The library misses an old tail, lets a trim overtake, and miscorrects | Fixed | [The tail](bugs/an-old-tail-file-opened-as-clean.md), [the trim](bugs/a-trim-overtook-an-append-on-a-full-disk.md), [the salvage](bugs/the-salvage-invented-an-entry.md) |
 | Data from before 0.1 has no address, no hashes, or changed openraft entries | Open | `a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy`. The other two parts have no test |
 | A rescued state's counts are right only by the order of two steps | Not repeated | A tester of rescues checked [6,468 counts](runs/a-second-set-of-testers.md) |
@@ -91,7 +91,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A crafted message crashes protobuf 2 | Refuted | `raft-rs-nested-message` passes with the locked version. No other message was tried |
 | The adapters believe strangers | Deliberate | The host owns the network, as [the manual](../docs/log.md#what-the-adapters-leave-to-you) says |
 | A `recover` that stays root follows a planted link | In part | [Landlock confines it](bugs/root-followed-a-link-that-was-planted-late.md), on kernels that have that |
-| Wrong passwords keep out a client of the same address and name | Open, no test | [The queue](decisions/177-a-queue-for-logins.md) cannot tell the two apart |
+| Wrong passwords keep out a client of the same address and name | Open | `reconnecting-guessers-keep-a-user-out`. [The queue](decisions/177-a-queue-for-logins.md) cannot tell the two apart |
 | The time of a refused login shows whether a user exists | Fixed | [Refusals are alike](bugs/a-refusals-time-showed-a-user.md) |
 | A flood hides others' refusals in the audit log | In part | [There are 64 bounds](bugs/the-audit-log-could-be-forged-and-silenced.md). Addresses that share one still hide each other |
 | Another user takes the runtime directory's name | Fixed | [The node finds another](bugs/another-user-kept-a-node-from-starting.md) |
@@ -114,14 +114,14 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A node knows the only other live member as removed | Open | `an_old_copy_joins_although_it_knows_the_only_voter_as_removed` |
 | A backlog takes the room for a vote | Open | `backlog-takes-the-room-for-a-vote`. [A fix was undone](decisions/275-a-floor-for-catching-up.md) |
 | A transfer that does not gain never ends | Not repeated | [One ended after 42 s](decisions/275-a-floor-for-catching-up.md), and its node then named `--background-rate`. A donor without room was not tried |
-| A backup or a fetch waits for a value on a bad sector | Open, no test | [Two attempts failed](bugs/a-read-error-made-a-value-lost.md) |
+| A backup or a fetch waits for a value on a bad sector | Open | `a_transfer_keeps_an_own_copy_that_it_cannot_read_for_now_although_the_donor_calls_it_lost` requires the wait. [Two attempts failed](bugs/a-read-error-made-a-value-lost.md) |
 | The only disk that knew of an unacknowledged removal is lost | Deliberate | The rest cannot know which membership counts. It is among [the costs of safety](../docs/guarantees.md#what-safety-costs) |
 | A node halts after 1,024 missed elections | Deliberate | The record of terms is bounded, so its history cannot be proved. The manual gives the remedy |
 | A relaxed cluster waits for a moved holder | Deliberate | Going on would lose its writes. `relaxed-moved-holder` requires the wait |
 | `/livez` passes while a start hangs | Deliberate | [Nothing tells a slow start from a hung one](decisions/275-a-floor-for-catching-up.md) |
 | A quota raises no alarm, and a ballast may hold nothing | Open | `hidden-quota-raises-the-alarm`. `full-btrfs` passes, and ZFS was not tried |
 | A sole voter's hung read holds up its learner | Deliberate | No other copy exists |
-| A seed without a membership halts an unrelated cluster | Open, no test | It is [the cost of fencing for such a seed](bugs/a-seed-of-an-unknown-cluster-fenced-nobody.md) |
+| A seed without a membership halts an unrelated cluster | Open | `rootless-seed-halts-a-stranger`. It is [the cost of fencing for such a seed](bugs/a-seed-of-an-unknown-cluster-fenced-nobody.md) |
 | Members that are too far apart keep no leader | Deliberate | Raft needs a timeout above the round trip, and [the nodes say so](bugs/members-too-far-apart-said-that-no-action-was-needed.md) |
 | A new node may never join beside several vacant or removed seats | Not tried | See [the vacancies](bugs/two-vacancies-kept-a-name-at-its-old-address.md) and [the removed seats](bugs/a-new-node-calls-only-removed-members.md) |
 | A backup's hung disk stops garbage collection | In part | [It gives up after five minutes](bugs/a-slow-base-let-the-checkpoint-expire.md). An abandoned checkpoint still holds up a repair for a minute |
@@ -146,7 +146,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A return keeps bad blocks, and a fast log is trimmed unscrubbed | In part | [A return reads every row](bugs/a-return-missed-changed-rows.md). We found no change for the log |
 | `HashKV` cannot finish at 2 TB | Deliberate | It needs the history. [The comparison of rows](decisions/193-comparing-stored-rows.md) needs none |
 | Leases that fall due together end late | Open | `leases_that_fall_due_together_are_all_sent_within_a_second` |
-| A sweep uses up the log that a watcher needs | Open, no test | [A plan](plans-for-open-bugs.md) exists. Large transactions can also still be refused as contended |
+| A sweep uses up the log that a watcher needs | Open | `sweep-outruns-a-watcher`. [A plan](plans-for-open-bugs.md) exists. Large transactions can also still be refused as contended |
 | `etcdctl` times out on a node that cannot serve | Deliberate | That makes etcd's Go client [use its other endpoints](../docs/api.md#nodes-that-cannot-serve) |
 | A moved member advises a recovery | Fixed | [It says that it has moved](bugs/a-node-misreported-how-it-stood.md) |
 | A table without rows makes all keys a missing span | Fixed | [The MANIFEST says so](bugs/the-history-floor-made-a-table-span-all-rows.md), but not of tables from 0.1 |
@@ -212,7 +212,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A negative revision or id ends a whole stream (two reports) | Fixed | `a_negative_revision_or_id_ends_no_other_watcher` |
 | JSON rounds a 64-bit number (two reports) | Fixed | `a_number_is_read_exactly_or_refused` |
 | The renewals of an ended stream stay queued | Open, no test | The queue in `renewals.rs` still has no bound of its own. A late renewal only lengthens a lease |
-| `etcdctl check datascale` finds no `/metrics` | Open, no test | *Tried here:* the client port answers 404. Metrics are on the HTTP port |
+| `etcdctl check datascale` finds no `/metrics` | Open | `check-datascale-finds-no-metrics`. *Tried here:* the client port answers 404. Metrics are on the HTTP port |
 | TLS, users, wrong clocks, full disks and etcd 3.6's clients were not tried | In part | [Later testers](runs/testers-after-version-0.1.md) took all but those clients |
 
 ## Leads: the core
@@ -259,7 +259,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | What | Verdict | Evidence |
 |---|---|---|
 | One denied renewal ends a client's other leases | Fixed | [It gets no answer](bugs/a-denied-renewal-ended-other-leases.md) |
-| Patroni cannot read the error of a JSON watch that is refused at once | Open, no test | The reply still has a `Content-Length`. Patroni's primary stayed up |
+| Patroni cannot read the error of a JSON watch that is refused at once | Open | `refused-json-watch-is-not-chunked`. The reply still has a `Content-Length`. Patroni's primary stayed up |
 | A JSON put to an unadmitted disk got no answer | Not tried | Such a node [now hangs up](bugs/json-misled-its-clients.md). That was not tried behind a firewall |
 | JSON takes the last of two equal fields | Open, no test | *Tried here:* it still does, where etcd 3.5 refuses the request |
 | An import leaves out a key whose lease is unknown or overdue | Fixed | [It fails, or copies the key](bugs/an-import-succeeded-with-less-than-etcd-had.md) |
@@ -292,7 +292,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 |---|---|---|
 | A start may begin a compaction that cannot fit | Not tried | RocksDB still opens with compactions on. [A relative](bugs/compactions-after-a-restart-filled-the-disk.md) is fixed |
 | Tables pile up while compactions are paused | Not tried | We found no later change |
-| The scrub reads neither `VALUES` nor `DAMAGE` | Open, no test | It still lists only the tables and the blob files |
+| The scrub reads neither `VALUES` nor `DAMAGE` | Open | `scrub-skips-the-list-of-values`. It still lists only the tables and the blob files |
 | A disk that is taken at once makes a node reopen | Open | `heavy-renewals-on-taken-disks` |
 
 ## Leads: heavy use
@@ -355,7 +355,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Four buffers have no bound in bytes | Open, no test | [They are listed](bugs/full-buffers-added-up-to-more-than-the-limit.md) |
 | An alarmed follower passes a `LeaseRevoke` on unchecked | Fixed | [It was real](bugs/a-revocation-deleted-a-row-that-differed.md) |
 | `Observe` and long ranges may mishandle a history that is away | Refuted | *Tried here:* a past range of 40 MB got `UNAVAILABLE` when its holder was killed. By its code, `Observe` ends with that error |
-| Only the first of two holders records another history | Open, no test | [The second records nothing](bugs/a-seed-hid-another-history.md) |
+| Only the first of two holders records another history | Open | `second-holder-reports-too-small-a-loss`. [The second records nothing](bugs/a-seed-hid-another-history.md) |
 | A node said that its directory was in use | Not tried | It was seen only under injected errors |
 | A raw local backup ran at 650 KiB/s | Not tried | [It syncs each file in turn](runs/second-look-at-the-stores-tests.md), which could explain that |
 | Returned batches are queued in reverse | Deliberate | Concurrent writes have no promised order, and only those in the window can overtake |

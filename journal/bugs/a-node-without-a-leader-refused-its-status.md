@@ -39,6 +39,7 @@ That refusal also did not ask whether there was a leader.
 
 **Cost.** Open calls may take 1/128 of `--memory-limit` more. A linearizable read can still be refused at once by a node without a leader, which could not have answered it.
 During an election, a flood of serializable reads that fills the node makes it refuse writes that would otherwise have waited.
+Two later tries at an outside case did not show that. They had 64 connections of one Python process, with 200 reads each, and 16 MiB of buffers.
 
 **The first version gave that eighth with a leader too**, as a tester of the fixes found. A flood of serializable transactions of 3 KB then kept a healthy node over its limit, and it refused all of a quiet client's 211 puts.
 `a_flood_of_serializable_reads_leaves_room_for_a_quiet_write` fails with that version.

@@ -25,3 +25,4 @@ because an unreadable copy that is set aside counts as lacking. It should count 
 Its own test passed: the node returned, nobody called the value lost, and both members had it once the file could be read. But two fault tests failed.
 `a_transfer_keeps_an_own_copy_that_it_cannot_read_for_now_although_the_donor_calls_it_lost` requires the fetch to fail. In `a_transfer_keeps_a_fetched_last_copy_that_it_cannot_read_for_now`, the installed state could not read the value, and we did not find out why.
 A case on real processes, with `EIO` for the value's sector, passed without the patch too, and so proved nothing.
+Three more such cases did not show the wait either. In two of them, the node had met the error before it fell behind.

@@ -14,3 +14,4 @@
 
 **The other side.** A later tester recovered from a rolled-back disk instead, whose seed reported too little (`outdated-seed-reports-too-small-a-loss`). A disk that is exposed, and has committed since its rollback, now saves the same record.
 The test above checks all three disks, and was extended with the fix. A second holder that returns only after the old copies have given up their ids still records nothing.
+A reviewer of the documents showed that in `second-holder-reports-too-small-a-loss`, where all 20 later sales lay outside `possible_loss`.
