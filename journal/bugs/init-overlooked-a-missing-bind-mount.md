@@ -10,4 +10,19 @@
 
 **Test.** `a_missing_bind_mount_is_noticed_and_a_present_one_hides_no_missing_volume`, and the case above, which fails without the fix.
 
-**Still open.** Its tester bound the empty folder onto itself, and `init` went through, since only the paths of the mounts are compared. A node that had started once with such a bind, and then without, was refused falsely. Each was seen once.
+## A folder that is bound onto itself
+
+**Found by** the tester of that fix.
+
+**How it showed.** With the empty folder bound onto itself, `init` went through. A node that had started once with such a bind, and then without, was refused falsely.
+
+**Cause.** Every mount counted as a volume, even one that changes nothing.
+
+**Fix.** The table of mounts gives each mount's device and source. One that shows the very folder that it covers is looked through, as often as needed (`server/src/mounts.rs`).
+Remembering the directory's inode or the mount's source would also have refused a new disk at the same place, and a data directory that was deleted on purpose.
+
+**Tests.** `init-on-a-folder-bound-onto-itself` and `init-after-a-folder-was-bound-onto-itself` were seen to fail first. `only_a_folder_that_is_bound_onto_itself_is_looked_through` has stacked and nested mounts. systemd itself was not run.
+
+**Cost.** A bind mount is noticed only where `/proc` is mounted.
+
+**What is left.** A container whose host lacks the volume still has a mount from elsewhere, which [looks like a new disk](init-ran-on-unmounted-volumes.md). `init-on-an-empty-folder-from-elsewhere` shows that.

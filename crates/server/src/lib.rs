@@ -72,6 +72,7 @@ mod gate;
 mod host;
 mod lost_tail;
 mod mailbox;
+mod mounts;
 mod moving;
 pub mod net;
 mod node;

@@ -11,12 +11,12 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use crate::config::Config;
+use crate::mounts;
 
 /// The files that say at which mount point a node has last found its log.
 pub(crate) struct VolumeRecords {
     files: Vec<PathBuf>,
     /// The present tops of its file system and of its mount. Only the second shows a bind mount within one file system.
-    /// But systemd binds a service's folders onto themselves, whether or not their volume is there.
     mount_points: [PathBuf; 2],
 }
 
@@ -27,8 +27,7 @@ impl VolumeRecords {
         let name = format!("volume-{:016x}", crate::host::hash(log_dir.as_os_str().as_bytes()));
         let dirs = lasting_dir().into_iter().chain([config.runtime_dir.clone()]);
         let files = dirs.map(|dir| dir.join(&name)).collect();
-        let mount_points = [mount_point(&log_dir, device)?, mount_point(&log_dir, mount_id)?];
-        Some(Self { files, mount_points })
+        Some(Self { files, mount_points: mount_points(&log_dir)? })
     }
 
     /// What to tell the operator, if the log was on a volume that is not mounted now.
@@ -80,29 +79,12 @@ fn lasting_dir() -> Option<PathBuf> {
     given("CACHE_DIRECTORY").or(users.map(|it| it.join("tidemark")))
 }
 
-/// Tells on which file system or mount a path is.
-type Identify = fn(&Path) -> Option<u64>;
-
-fn device(path: &Path) -> Option<u64> {
-    fs::metadata(path).ok().map(|it| it.dev())
-}
-
-#[cfg(target_os = "linux")]
-fn mount_id(path: &Path) -> Option<u64> {
-    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-    statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok().map(|it| it.stx_mnt_id)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn mount_id(_: &Path) -> Option<u64> {
-    None
-}
-
-/// The top of the file system or mount on which `dir` is, or would be created.
-fn mount_point(dir: &Path, identify: Identify) -> Option<PathBuf> {
+/// The tops of the file system and of the mount on which `dir` is, or would be created.
+fn mount_points(dir: &Path) -> Option<[PathBuf; 2]> {
     let existing = dir.ancestors().find_map(|it| it.canonicalize().ok())?;
-    let own = identify(&existing);
-    existing.ancestors().take_while(|it| identify(it) == own).last().map(Path::to_owned)
+    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+    let top = existing.ancestors().take_while(|it| device(it) == device(&existing)).last()?;
+    Some([top.to_owned(), mounts::top_of(&existing).unwrap_or_else(|| top.to_owned())])
 }
 
 #[cfg(test)]
@@ -159,8 +141,7 @@ mod tests {
 
     #[test]
     fn a_folder_that_does_not_exist_is_on_the_file_system_of_its_parents() {
-        for identify in [device, mount_id] {
-            assert_eq!(mount_point(Path::new("/proc/self/no/log"), identify), Some("/proc".into()));
-        }
+        let tops = mount_points(Path::new("/proc/self/no/log"));
+        assert_eq!(tops, Some(["/proc"; 2].map(PathBuf::from)));
     }
 }
