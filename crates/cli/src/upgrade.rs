@@ -32,8 +32,11 @@ pub fn run(Args { step: Step::Finish, endpoints }: &Args) -> Result<()> {
         let nodes = (clients.iter().zip(&answers))
             .filter_map(|(client, status)| Some((client, status.as_ref().ok()?)));
         ensure_one_ledger(nodes.clone())?;
+        // A node that knows of differing rows refuses, and may not have told the others yet.
         let (client, before) = nodes
-            .max_by_key(|(_, status)| (status.ready, status.cluster_version))
+            .max_by_key(|(_, status)| {
+                (status.ready, status.differing_rows > 0, status.cluster_version)
+            })
             .ok_or_else(|| anyhow!("no node answered: give client addresses in --endpoints"))?;
         if let Some(why) = &before.waiting {
             bail!(

@@ -11,7 +11,7 @@ use crate::program::{assert_says, etcdctl};
 const UNSHARED: &str = "--scrub-rate 0";
 
 /// Restarts a node with the key `b` on its list.
-async fn raise_alarm(node: &mut Node) {
+pub async fn raise_alarm(node: &mut Node) {
     node.stop().await;
     fs::write(node.data_dir.join("state/DIFFERENCES"), "a key\t6b62\t6b62\n").unwrap();
     node.start();

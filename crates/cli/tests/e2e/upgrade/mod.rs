@@ -69,6 +69,22 @@ async fn a_stored_cluster_serves_every_key_revision_and_event_and_its_backup_res
     }
 }
 
+#[tokio::test]
+async fn an_upgrade_is_not_finished_while_a_member_knows_of_differing_rows() {
+    let (_lock, mut cluster) = unpack(&Ending::Stopped.archive("cluster-5")).await;
+    cluster.start_all().await;
+    crate::differences::raise_alarm(&mut cluster.nodes[1]).await;
+    let finish = format!("upgrade finish --endpoints {}", cluster.endpoints());
+    let is_refused = async || {
+        let why = tidemark(&finish).await.expect_err("the upgrade was finished");
+        if why.contains("of the members' rows differ") { Ok(()) } else { Err(why) }
+    };
+    eventually("a refusal", is_refused).await;
+    fs::remove_file(cluster.nodes[1].data_dir.join("state/DIFFERENCES")).unwrap();
+    let done = eventually("the finish", async || tidemark(&finish).await).await;
+    assert!(done.contains("is now at version"), "{done}");
+}
+
 async fn unpack(archive: &Path) -> (File, Cluster) {
     let (lock, cluster) = plan_at_stored_addresses();
     let mut tar = command("tar", "--extract --no-same-owner --preserve-permissions --file");
