@@ -123,7 +123,7 @@ def applied(n):
 
 @case("restored-cluster-shrinks-and-never-serves")
 def shrinks(rig):
-    """Three of five machines fail for good while they copy a restored seed's state, and the operator removes them. Each removal must be refused, or
+    """Three of five machines fail for good while they copy a restored seed's state, and the operator removes them. Each removal must succeed, and
     the other two must serve. Disarmed, they are removed once they have the state."""
     a, b, *rest = nodes = rig.cluster(5)
     fill(a, 16)
@@ -142,13 +142,12 @@ def shrinks(rig):
     control(until(lambda: applied(b) >= applied(a), 60), a.says)
     for m in members():
         if m["name"] in map(str, rest):
-            id = m["id"] if isinstance(m["id"], str) else f"{m['id']:x}"
-            def removed():
-                done = subprocess.run(["etcdctl", "--endpoints", a.address, "member", "remove", id], capture_output=True, text=True)
-                print(done)
-                return done.returncode == 0
-            if not until(removed, 10):
-                return "the removal is refused"
+            id = int(m["id"], 16) if isinstance(m["id"], str) else m["id"]
+            replies = []
+            def removed() -> bool:
+                replies.append(a.etcd.call("Cluster/MemberRemove", encode((1, id)), 10))
+                return bool(replies[-1])
+            require(until(removed, 10), lambda: f"the removal of {m['name']} is answered with {replies[-1]}")
     require(until(lambda: a.serves() and b.serves(), 30), lambda: f"both members {[m['name'] for m in members()]} are up and vote, but: {a.http('/readyz')[1]}")
     return "the two serve"
 

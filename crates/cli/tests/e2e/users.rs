@@ -351,6 +351,23 @@ async fn a_certificate_names_its_user_and_the_operators_replaces_a_lost_root_pas
 }
 
 #[tokio::test]
+async fn root_with_an_applications_certificate_makes_no_cluster_of_a_seed() {
+    let (mut cluster, certificates) = (with_users(1).await, Certificates::new());
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    node.recover("--accept-loss").await.unwrap();
+    node.flags += &certificates.for_clients();
+    node.start();
+    let init = async |flags: String| {
+        let line = format!("init --from-seed --endpoints https://{} {flags}", node.client);
+        crate::program::tidemark(&line).await
+    };
+    let as_root = format!("{} {ROOT}", certificates.as_client("client"));
+    assert_says(&init(as_root).await.unwrap_err(), "tidemark-operator");
+    assert_says(&init(certificates.as_client("operator")).await.unwrap(), "from the seed");
+}
+
+#[tokio::test]
 async fn a_user_has_the_same_rights_in_json_and_in_locks_and_elections() {
     let cluster = with_users(1).await;
     let at = &cluster.nodes[0].client;

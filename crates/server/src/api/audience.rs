@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tidemark_core::Failure;
-use tidemark_kv::Command;
 use tidemark_kv::auth::{Policy, Principal};
 use tidemark_kv::users::CheckRoot;
+use tidemark_kv::{Command, Refusal};
 use tokio::time::timeout;
 
 use super::backend::Backend;
@@ -25,7 +25,7 @@ pub(super) enum Audience {
     Operators,
     /// Likewise, and by the word of a majority. A deposed leader may not have heard that users are on.
     CurrentOperators,
-    /// Operators, or anyone if clients have no certificates. Any empty node can create a cluster and knows no users,
+    /// The operator's certificate, or anyone if clients have no certificates. Any empty node can create a cluster and knows no users,
     /// so a seed would gain nothing by asking for one.
     Founders,
 }
@@ -36,17 +36,21 @@ impl Audience {
     /// Vouching for a disk and taking a local backup are for when there is no majority. A node then goes by
     /// the policy that it last knew.
     pub async fn admit(self, backend: &Backend, requester: &Requester) -> Result<(), Failure> {
-        let is_founder = self == Self::Founders && !requester.principal().is_application();
-        if self == Self::Anyone || is_founder || *requester.principal() == Principal::operator() {
+        if self == Self::Founders && requester.principal().is_application() {
+            return Err(Refusal::NotAnOperator.into());
+        }
+        let needs_no_user = matches!(self, Self::Anyone | Self::Founders);
+        if needs_no_user || *requester.principal() == Principal::operator() {
             return Ok(());
         }
+        let needs_majority = self == Self::CurrentOperators && !is_lone_seed(backend);
         let check = CheckRoot { is_for_operators: self != Self::Root };
         let under = |policy| check_alone(&check, policy, backend, requester.principal());
         let current = async {
             backend.command(requester, Command::CheckRoot(check.clone())).await.map(|((), _)| ())
         };
         if under(backend.store.policy()).is_ok() {
-            if self == Self::CurrentOperators {
+            if needs_majority {
                 return current.await;
             }
             if backend.users() == Users::Off && backend.status.is_ready() {
@@ -55,7 +59,7 @@ impl Audience {
         }
         match by_majority(backend, current).await {
             Some(verdict) => verdict,
-            None if self == Self::CurrentOperators => {
+            None if needs_majority => {
                 under(backend.store.policy())?;
                 Err(Failure::Unavailable(
                     "no majority has confirmed the caller's rights".to_owned(),
@@ -64,6 +68,15 @@ impl Audience {
             None => under(backend.last_known_policy().await?),
         }
     }
+}
+
+/// Whether this node is the only voter of a cluster that waits for copies of its seed.
+///
+/// Such a cluster serves no read, so no majority could confirm a right, not even that to remove the members which
+/// it waits for. It has taken no write either, so no node has a later policy than this one.
+fn is_lone_seed(backend: &Backend) -> bool {
+    let (membership, status) = (backend.status.membership(), backend.status.latest());
+    membership.voters_min > 0 && membership.voters().all(|it| *it.name == *status.name)
 }
 
 /// Judges by a policy of this node's own. One that cannot read its users goes by the mark, like one that has discarded them.
