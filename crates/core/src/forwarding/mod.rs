@@ -28,12 +28,12 @@ use bytes::Bytes;
 use tidemark_kv::{EncodedResponse, Receipt, kind, revision};
 use tidemark_log::{Entry, Index, Position, Term};
 use tidemark_mutant::mutant;
-use tidemark_replica::{ELECTION_TICKS, Name};
+use tidemark_replica::{Change, ELECTION_TICKS, Name};
 
 pub(crate) use self::costly::CostlyPeerCalls;
 use self::inquiry::Inquiry;
 pub(crate) use self::outgoing::{Envelope, Outgoing};
-use crate::call::{Answer, CALL_TICKS_MAX, Call, Origin, Reply};
+use crate::call::{Answer, CALL_TICKS_MAX, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
 use crate::message::PeerMessage;
 use crate::reply_memory::Reservation;
@@ -174,6 +174,20 @@ impl Forwards {
     pub fn note_still_leading(&mut self, leader: &Name, now: u64) {
         for sent in self.sent.values_mut().filter(|sent| sent.to == *leader) {
             sent.led_at = sent.led_at.max(now);
+        }
+    }
+
+    /// A removal whose recipient is no longer a member is awaited until its deadline, or until its connection breaks.
+    ///
+    /// A leader that removes itself stops leading at the commit, but answers only once a majority has saved the new
+    /// membership. On slow disks that takes longer than any other former leader is awaited.
+    pub fn await_removed_leaders(&mut self, is_member: impl Fn(&Name) -> bool, now: u64) {
+        for sent in self.sent.values_mut() {
+            let is_removal = matches!(sent.call.operation, Operation::Change(Change::Remove(_)));
+            if is_removal && !is_member(&sent.to) {
+                sent.led_at = now;
+                self.heard_at.insert(sent.to.clone(), now);
+            }
         }
     }
 
@@ -473,6 +487,19 @@ mod tests {
         assert!(matches!(response, PeerMessage::Cancel { id: 1 }));
         assert!(forwards.finish(&"n1".into(), 1, Err(Failure::Overloaded)).is_some());
         assert!(forwards.take_back(&"n1".into(), 1).is_none());
+    }
+
+    #[test]
+    fn a_leader_that_has_removed_itself_is_awaited_until_the_deadline() {
+        let operation = Operation::Change(Change::Remove(tidemark_replica::DiskId(1)));
+        let mut forwards = forwarded([Call { operation, ..write(1) }, read(2)]);
+        let mut ended = Vec::new();
+        for now in 1..=DEADLINE {
+            forwards.await_removed_leaders(|_| false, now);
+            assert!(forwards.take_silent_former_leaders(&"n2".into(), now).is_empty());
+            ended.extend(clients_of(forwards.take_overdue(now)).into_iter().map(|it| (it, now)));
+        }
+        assert_eq!(ended, [(2, 1), (1, DEADLINE)]);
     }
 
     #[test]

@@ -88,6 +88,9 @@ impl Router {
     }
 
     pub(super) fn abandon_silent_leaders(&mut self, replica: &mut Replica) {
+        let members = &replica.identity().membership.members;
+        let is_member = |name: &Name| members.iter().any(|it| it.name == *name);
+        self.forwards.await_removed_leaders(is_member, self.now);
         let Some(leader) = replica.leader() else { return };
         for former in self.forwards.take_silent_former_leaders(&leader.name, self.now) {
             let lost = self.forwards.note_lost(&former);
