@@ -12,6 +12,7 @@ use tidemark_cluster::{NodeSpec, Process, System, node_name};
 use tidemark_etcd::Client;
 use tidemark_replica::Identity;
 use tidemark_server::DirectoryLock;
+use tidemark_server::config::absolute;
 use tidemark_server::config::{Durability, default_runtime_dir};
 use tidemark_task::outln;
 use tokio::signal::unix::{SignalKind, signal};
@@ -64,7 +65,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         None => Some(tempfile::Builder::new().prefix("tidemark-dev-").tempdir()?),
     };
     let dir = args.data_dir.as_deref().or(temporary.as_ref().map(AsRef::as_ref));
-    let dir = std::path::absolute(dir.expect("one of the two is set"))?;
+    let dir = absolute(dir.expect("one of the two is set"), "--data-dir")?;
     let _lock = DirectoryLock::take(&dir)?;
     let mut nodes = (0..args.nodes).map(|number| Node::new(args, &dir, number)).collect::<Vec<_>>();
     nodes.iter().try_for_each(|node| node.check_ports(args.base_port))?;

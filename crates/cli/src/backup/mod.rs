@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use tidemark_replica::Membership;
 use tidemark_server::DirectoryLock;
+use tidemark_server::config::absolute;
 use tidemark_server::recover::local_backup::rescue;
 use tidemark_store::{Backup, FetchPlan, LostValue, Store, StoreError};
 use tidemark_task::{errln, outln};
@@ -60,7 +61,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let backup = std::path::absolute(&args.backup)?;
+    let backup = absolute(&args.backup, "the backup")?;
     ensure!(!backup.exists(), "{} exists: give a new directory", backup.display());
     let parent = backup.parent().context("give a new directory")?;
     let cannot_write = || format!("cannot write in {}", parent.display());
