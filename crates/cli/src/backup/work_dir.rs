@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, io, thread};
 
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tempfile::TempDir;
 
@@ -18,6 +18,9 @@ pub fn hold_off_removal() -> MutexGuard<'static, ()> {
 
 pub fn create_in(parent: &Path) -> io::Result<TempDir> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    if !crate::hangup::is_ignored()? {
+        signals.add_signal(SIGHUP)?;
+    }
     let dir = tempfile::Builder::new().prefix("partial-backup-").tempdir_in(parent)?;
     let path = dir.path().to_owned();
     thread::Builder::new().name("signals".into()).spawn(move || {
