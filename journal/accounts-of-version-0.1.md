@@ -335,9 +335,9 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A removal may take a value's last good copy | Deliberate | Nothing is deleted: `a_removed_member_supplies_the_last_copy_of_a_value_once_it_is_added_again` |
 | A node that missed `auth enable` may lack its record | Not repeated | *Tried here:* killed at its first refusal, it did lack the record. Alone, it still gave no watch, read or backup without a login |
 | A hung donor adds 20 s to a transfer | Deliberate | [Nothing tells slow from hung](decisions/275-a-floor-for-catching-up.md) |
-| `init --from-seed` takes root with an application's certificate | Open, no test | By `Audience::admit` it still does. Only root gains by it |
+| `init --from-seed` takes root with an application's certificate | Fixed | [It needs the operator's](bugs/a-seed-took-root-for-the-operator.md) |
 | A backup that is told to stop leaves its files | Fixed | [It removes them](bugs/a-stopped-backup-left-its-files.md) |
-| `upgrade finish` succeeds while rows differ | Open, no test | *Tried here:* it does, with 4,829 rows listed on every member |
+| `upgrade finish` succeeds while rows differ | In part | [It refuses once a difference is known](bugs/an-upgrade-was-finished-while-rows-differed.md). It does not wait for the comparison |
 | A stopping node leaves keys in a lock's queue | Fixed | [It waits for its contenders](bugs/a-stopping-node-left-keys-in-a-queue.md) |
 | Leases with many keys end later than in 0.1 | Fixed | [Batches are sized by their keys](bugs/leases-with-many-keys-ended-late.md) |
 | A power cut may empty the record of a volume | Fixed | `a_record_is_never_overwritten_in_place` |
@@ -365,7 +365,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 
 | What | Verdict | Evidence |
 |---|---|---|
-| A successor under a new members' authority halts no old node | Open | *Tried here,* and it halts none: `successor-with-a-new-authority` |
+| A successor under a new members' authority halts no old node | Open | *Tried here,* and [it halts none](bugs/a-successor-under-a-new-authority-halts-nobody.md): `successor-with-a-new-authority` |
 | Replacing 128 users' hashes may exceed one entry | Fixed | *Tried here,* and [none was replaced](bugs/many-roles-kept-their-users-hashes.md) |
 
 ## Documents: contradictions and dropped promises

@@ -24,3 +24,5 @@ Nothing on the disk tells that bit from heavier damage, so to keep the entry is 
 `a_recovery_corrects_a_bit_in_a_long_value_of_the_last_entry` was seen to fail first.
 
 For a bit in the head, no fix is possible. A flipped bit in one entry and the mimicking damage to another give the same bytes, and no hash of the last entry is stored anywhere.
+
+A second search, by reading [the format](../../crates/log/FORMAT.md), found no other witness. A record has one CRC, and its stamp comes from the file's salt. A batch has no checksum, and an ack mark names positions only. The state knows an entry only once it has applied it, and the recovery then does not need that entry.

@@ -967,3 +967,13 @@ Each planted bug was in a build that was never committed.
 | The sort of large values, and the tests of an unmounted volume in `repair.rs` | Their 90 s included the time for which a node waited for a core. | For the sort and the transfers, the kernel's count of that time is now left out, up to eight minutes in all. | None. Their assertions are unchanged. |
 | A power cut without root | It failed with `EBUSY` if another namespace had copied the mount. | The copy keeps a dead gate, and the disk is mounted again. | Its test fails without the change. |
 | The end-to-end suite's `init` | It outlived a killed suite. | The kernel kills it with the suite. | None. |
+
+## Outside cases of the tools, and the soak
+
+| Test | What was wrong | What changed |
+|---|---|---|
+| `restored-cluster-shrinks-and-never-serves` | It took a timeout for a refusal, and passed. | Each removal must succeed. It then showed [a bug](../bugs/a-seeded-cluster-got-stuck-while-it-grew.md). |
+| `soak-suspended-*`, `soak-time-of-day`, `soak-jumping-clocks` | They move a node's time of day by up to 3,000 days, but their certificates were valid for two. With the seed 520519, a node a month behind rightly refused its peers' certificates, and said so. | Their members' certificates are valid from 1970 for 200 years. The jumps and the seeds are the same. |
+| `soak/check.go` | It blamed "lease not found" on the one lease that a transaction names. A put with `ignore_lease` gets that error too, if its key's lease has ended. This was found by reading: the record of the false alarm is gone. | It draws no conclusion if such a put's key had another lease during the call, as for a call that names two. |
+| `overwritten-rows-leave-wrong-counts`, `a-wrong-leader-leaves-wrong-counts` | They accept an alarm, but their set-up required `upgrade finish` to succeed beside it. | It may be refused if rows differ. |
+| `full-btrfs` | Nothing installed `mkfs.btrfs`. | `run` does, and the case passes. |

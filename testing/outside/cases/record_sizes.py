@@ -322,6 +322,7 @@ def seconds():
 
 def odd(rig, steps, knobs=(), **fixed):
     """As soak, with an even number of voters, changes of members amid faults, disks that lie, or clocks that jump."""
+    rig.has_wrong_clocks = DAY in knobs
     run = Odd(rig, **dict(users=False, faults="all") | fixed)
     run.steps, run.knobs, run.fewest = steps.split(), knobs, 2
     return run.soak(seconds())
