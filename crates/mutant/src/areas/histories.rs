@@ -71,6 +71,8 @@ macro_rules! histories {
             CommitByPosition,
             /// A node that finds a fork of its term gives up its own entries.
             GiveWayAtFork,
+            /// A leader halts for a fork that a replacement disk has brought along.
+            HaltForStandIn,
             /// A leader goes on although a member has more entries of its term than it has itself.
             IgnoreLongerLog,
         } }

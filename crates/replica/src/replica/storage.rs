@@ -185,6 +185,7 @@ impl Replica {
             return;
         }
         let name = member.name.clone();
+        let is_brought_in = fork::is_brought_in(cx, member, position);
         cx.peers.note_fork(&name, cx.now);
         cx.note_other_history();
         let has_led = cx.identity.last_opening.is_some_and(|it| it.term == position.term);
@@ -192,6 +193,10 @@ impl Replica {
         let is_outvoted = self.cx.raft.leader() == Some(disk) && self.term() > position.term;
         if !has_made_it && !is_outvoted {
             return;
+        }
+        if has_made_it && is_brought_in {
+            // That disk is outvoted in the next term.
+            return self.step_down();
         }
         mutant!(GiveWayAtFork => {
             if let Some(from) = self.first_own_proposal() {

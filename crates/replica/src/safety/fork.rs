@@ -93,6 +93,19 @@ pub(crate) fn find_in(cx: &mut Context, status: &PeerStatus) -> Option<Position>
     samples.find(|it| matches!(judge(cx, *it), Verdict::Forked(_))).map(|it| it.position)
 }
 
+/// Whether a fork speaks against a disk that stands in for a voter's, and not against the leader. Such a disk has brought its
+/// log from elsewhere. Our side must be committed, and the other voters would go on with it even if the leader halted.
+///
+/// A clone of A has led term 3 in a lab, and B leads term 3 here. A boots on the clone's volume, and is admitted as a learner.
+/// If B halted, one wrong volume would have taken two of five members.
+pub(crate) fn is_brought_in(cx: &Context, member: &Member, position: Position) -> bool {
+    mutant!(HaltForStandIn => return false);
+    let ours = cx.membership();
+    let stands_in = ours.voters().any(|it| it.name == member.name && it.disk != member.disk);
+    let others = ours.voters().filter(|it| it.name != member.name && it.disk != cx.disk());
+    stands_in && position.index <= cx.raft.commit_index() && others.count() >= ours.majority()
+}
+
 /// Judges a member's message, which came with the sample `theirs`.
 pub(crate) fn judge_message(cx: &mut Context, content: &Content, theirs: Sample) -> Verdict {
     if let Some(append) = content.as_append() {

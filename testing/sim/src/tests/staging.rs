@@ -148,6 +148,23 @@ pub fn a_node_that_has_a_leader_believes_no_copy_of_a_member() {
     });
 }
 
+#[test]
+pub fn a_leader_does_not_halt_for_a_fork_that_a_replacement_disk_has_brought_along() {
+    catches(Mutant::HaltForStandIn, Promise::NoFalseAlarm, &Plan::plain(Strict, 5), |world| {
+        let [leader, replaced, ..] = world.come_to_rest::<5>()?;
+        world.restart(&[replaced], Stop::Kill, &[DiskFault::Emptied])?;
+        // It stays a learner while it applies nothing.
+        world.hang_states(&[replaced], 3 * A_WHILE)?;
+        world.run_for(A_WHILE)?;
+        let mut status = last_status(world, replaced, leader)?;
+        status["samples"] = json!([{ "position": world.last(leader), "hash": 7 }]);
+        require_disbelief(world, replaced, leader, &status)?;
+        require!(world.node(leader).identity().halt.is_none(), NoFalseAlarm, "the leader halts");
+        require!(!world.node(leader).is_leader(), OneHistory, "that disk is never outvoted");
+        Ok(())
+    });
+}
+
 /// A sole voter boots, and is sent an altered status of the member that it removed. Returns whether it keeps its id.
 fn boots(world: &mut World, alter: fn(&mut Value)) -> Checked<bool> {
     let [voter, removed] = world.come_to_rest()?;

@@ -3,7 +3,7 @@
 use tidemark_mutant::Mutant;
 
 use crate::tests::{
-    doubt, extensions, fetch, forks, old_disks, reads, recovery, restores, witnesses,
+    doubt, extensions, fetch, forks, old_disks, reads, recovery, restores, staging, witnesses,
 };
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
@@ -17,6 +17,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::FetchAfterAnyDirective | Mutant::FetchInSameTerm => old_disks::a_witness_that_has_lost_its_state_fetches_none_before_an_append_has_matched,
         Mutant::NeverCompareEntries => restores::a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork,
         Mutant::GiveWayAtFork => restores::a_node_that_finds_a_fork_of_its_term_halts_and_keeps_its_entries,
+        Mutant::HaltForStandIn => staging::a_leader_does_not_halt_for_a_fork_that_a_replacement_disk_has_brought_along,
         Mutant::TrustForgottenTerms => old_disks::a_witness_halts_beyond_the_terms_that_the_leader_remembers,
         Mutant::ReplayUnconfirmed => old_disks::an_old_copy_that_catches_up_with_a_deposed_leader_shows_no_older_state,
         Mutant::ReplayInAnyTerm =>
