@@ -510,7 +510,10 @@ impl Driver {
                 _ = self.watch_limit.send_replace(limit);
             }
 
-            Output::FetchCheckpoint { donors, at_least } => self.catch_up.fetch(donors, at_least),
+            Output::FetchCheckpoint { donors, at_least } => {
+                let losses = self.core.replica().identity().losses.clone();
+                self.catch_up.fetch(donors, at_least, losses);
+            }
             Output::InstallCheckpoint => {
                 self.applier.install(self.fetched.take().expect("a checkpoint has been fetched"));
             }

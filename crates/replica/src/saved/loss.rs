@@ -29,7 +29,7 @@ impl Losses {
     }
 
     /// The range that `index` lies in, if any.
-    pub(crate) fn covering(&self, index: Index) -> Option<Loss> {
+    pub fn covering(&self, index: Index) -> Option<Loss> {
         self.iter().find(|loss| (loss.from..=loss.through).contains(&index))
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_formats::ClusterVersion;
 use tidemark_log::{Cut, Entry, Index, Position, Reader};
-use tidemark_replica::DiskId;
+use tidemark_replica::{DiskId, Losses};
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{StagedCheckpoint, Store};
 use tokio::runtime::Handle;
@@ -186,15 +186,16 @@ impl CatchUp {
         true
     }
 
-    /// Fetches a checkpoint that has applied `at_least` from the members with these disks.
-    pub fn fetch(&self, donors: Vec<DiskId>, at_least: Index) {
+    /// Fetches a checkpoint that has applied `at_least` from the members with these disks, whose cluster has had those `losses`.
+    pub fn fetch(&self, donors: Vec<DiskId>, at_least: Index, losses: Losses) {
         let (events, expected) = (self.events.clone(), self.events.clone());
         let expect = move |index| expected.post(CatchUpEvent::Expected(index));
         // While a member may run version 0.1, it can lose rows after any comparison.
         let store = &self.state_server.store;
         let has_donor_all_rows = store.cluster_version() >= ClusterVersion::SECOND
             && self.passes.lock().ended_at(store.source(), donors[0]).is_some();
-        let fetched = self.transfer.clone().fetch(donors, at_least, has_donor_all_rows, expect);
+        let fetched =
+            self.transfer.clone().fetch(donors, at_least, losses, has_donor_all_rows, expect);
         self.runtime.spawn(async move {
             let fetched =
                 fetched.await.inspect_err(|error| tracing::warn!("cannot fetch the state {error}"));

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidemark_log::Index;
-use tidemark_replica::DiskId;
+use tidemark_replica::{DiskId, Losses};
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{
     Donors, FetchPlan, StagedCheckpoint, StateReply, StateRequest, Store, StoreError, Summary,
@@ -169,7 +169,15 @@ impl Transfer {
             let began = Instant::now();
             let (transfer, has_choice) = (self.clone(), links.len() > 1);
             let witnesses = Vec::new();
-            let members = Members { transfer, links, witnesses, has_choice, expect: |_| {}, began };
+            let members = Members {
+                transfer,
+                links,
+                witnesses,
+                losses: Losses::default(),
+                has_choice,
+                expect: |_| {},
+                began,
+            };
             let mend = move || {
                 let Transfer { store, lacks_donor, .. } = &*members.transfer;
                 store.mend(&members, &|| lacks_donor.load(Relaxed))
@@ -219,6 +227,7 @@ impl Transfer {
         self: Arc<Self>,
         donors: Vec<DiskId>,
         at_least: Index,
+        losses: Losses,
         has_donor_all_rows: bool,
         expect: impl Fn(Index) + Send + Sync + 'static,
     ) -> io::Result<StagedCheckpoint> {
@@ -252,7 +261,7 @@ impl Transfer {
         };
         let (began, has_choice) = (Instant::now(), partners.len() > 1);
         let members =
-            Members { transfer: self.clone(), links, witnesses, has_choice, expect, began };
+            Members { transfer: self.clone(), links, witnesses, losses, has_choice, expect, began };
         let fetched = blocking::run(move || members.transfer.store.fetch(&members, plan))
             .await
             .map_err(|error| io::Error::other(format!("from {name}: {error}")))?;
@@ -312,6 +321,7 @@ struct Members<E> {
     links: Vec<Arc<Link>>,
     /// The members that answered as the fetch began, apart from the first donor.
     witnesses: Vec<Arc<Link>>,
+    losses: Losses,
     /// Whether another member could take the place of one that is slow.
     has_choice: bool,
     expect: E,
@@ -376,6 +386,10 @@ impl<E: Fn(Index) + Sync> Donors for Members<E> {
 
     fn witness_count(&self) -> usize {
         self.witnesses.len()
+    }
+
+    fn may_have_lost(&self, index: Index) -> bool {
+        self.losses.covering(index).is_some()
     }
 
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {
@@ -466,6 +480,7 @@ mod tests {
             transfer,
             links,
             witnesses: Vec::new(),
+            losses: Losses::default(),
             has_choice: false,
             expect: |_| {},
             began: Instant::now(),

@@ -49,6 +49,11 @@ pub trait Donors: Sync {
         0
     }
 
+    /// Whether their cluster has reported a possible loss of the entry at this index.
+    fn may_have_lost(&self, _index: Index) -> bool {
+        false
+    }
+
     /// Puts a request to the donor with this number, and waits for its reply. An error ends a fetch
     /// from that donor, so this should outlast a broken connection.
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String>;

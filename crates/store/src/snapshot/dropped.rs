@@ -205,7 +205,12 @@ impl<'a> Search<'a> {
     }
 
     /// Whether the database that gave the checkpoint has the undo records of all entries after the old state.
+    ///
+    /// A learner applies a sale, which the relaxed voters then lose. Their history does not lead on from its state.
     fn history_reaches_back(&self) -> Option<bool> {
+        if self.donors.may_have_lost(self.old.applied().index) {
+            return Some(false);
+        }
         let page = &mut None;
         let expired = self.first(0, &only(EXPIRED_KEY), page).ok()?;
         let expired = expired.map_or(Some(Index(0)), decode_index)?;

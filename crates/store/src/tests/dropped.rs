@@ -7,6 +7,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tidemark_etcd::pb::DeleteRangeRequest;
 use tidemark_kv::{Request, Table, revision};
+use tidemark_log::Index;
 
 use super::compare::{key, lose, refused, tamper};
 use super::{History, Requests, Serial, open, put};
@@ -20,6 +21,7 @@ const HISTORY: Duration = Duration::from_mins(10);
 struct Members {
     stores: [Store; 3],
     serial: Serial,
+    lost: Option<Index>,
     is_witness_up: bool,
     was_witness_asked: AtomicBool,
     dirs: [TempDir; 3],
@@ -28,6 +30,10 @@ struct Members {
 impl Donors for Members {
     fn witness_count(&self) -> usize {
         1
+    }
+
+    fn may_have_lost(&self, index: Index) -> bool {
+        self.lost == Some(index)
     }
 
     fn ask(&self, member: usize, request: &StateRequest) -> Result<StateReply, String> {
@@ -46,6 +52,7 @@ impl Members {
         Self {
             stores,
             serial: Serial::default(),
+            lost: None,
             is_witness_up,
             was_witness_asked: false.into(),
             dirs,
@@ -167,4 +174,15 @@ fn no_witness_is_asked_about_deletes_that_the_donors_history_shows() {
         assert!(members.return_after_deletes().is_empty());
         assert_eq!(members.was_witness_asked.load(Relaxed), history.is_zero());
     }
+}
+
+#[test]
+fn a_write_whose_loss_the_cluster_has_reported_is_no_dropped_row() {
+    let mut members = Members::new(HISTORY, true).filled();
+    let mut before_the_loss = Members::new(HISTORY, true).filled().serial;
+    before_the_loss.run(&put(key(3), "sold")).unwrap();
+    members.stores[0].apply(&before_the_loss.log[members.serial.log.len()..]).unwrap();
+    members.lost = Some(members.stores[0].progress().position.index);
+    assert_eq!(members.return_after_deletes(), [0; 0]);
+    members.serial.assert_prefix(&members.stores[0]);
 }
