@@ -140,6 +140,10 @@ impl StoreError {
             _ if says("Unable to persist Options") && says("Input/output error") => {
                 Self::Io { path, detail }
             }
+            // The table is sound, so it must not be mended or given up.
+            _ if says("per key-value checksum") => {
+                Self::Io { path, detail: "a cached row is corrupt in memory".to_owned() }
+            }
             // Our options never change, so a complaint about a format also means corruption.
             ErrorKind::Corruption
             | ErrorKind::NotFound

@@ -1,11 +1,11 @@
-"""A bit flips in an entry that a leader has in memory, and has yet to send to a follower. Its log has the right bytes."""
+"""A bit flips in a value that a node has in memory. Its disk has the right bytes."""
 
 import contextlib
 import os
 import signal
 
 from cases import case
-from rig import Bystanders, Node, Rig, by_role, control, insist, now, premise, require, until
+from rig import Bystanders, Node, Rig, by_role, control, insist, now, premise, require, serving, start, until
 
 PIECE, MAPPING_MAX = 1 << 24, 1 << 29
 
@@ -19,10 +19,10 @@ def flip_in_memory(node: Node, marker: bytes, mask: int) -> int:
                 continue
             first, end = (int(it, 16) for it in addresses.split("-"))
             with contextlib.suppress(OSError):
-                for start in range(first, min(end, first + MAPPING_MAX), PIECE):
-                    piece, at = os.pread(memory.fileno(), min(PIECE, end - start), start), -1
+                for offset in range(first, min(end, first + MAPPING_MAX), PIECE):
+                    piece, at = os.pread(memory.fileno(), min(PIECE, end - offset), offset), -1
                     while (at := piece.find(marker, at + 1)) >= 0:
-                        count += os.pwrite(memory.fileno(), bytes([piece[at] ^ mask]), start + at)
+                        count += os.pwrite(memory.fileno(), bytes([piece[at] ^ mask]), offset + at)
     return count
 
 
@@ -48,3 +48,23 @@ def corrupt_entry(rig: Rig, is_other_killed: bool) -> str:
     require(has_healed, lambda: f"not healed after 120 s, with the writes {dict(clients.outcomes)}: {away.says()}")
     require(insist(away.etcd.get, "booking").rows() == {"booking": value}, "a wrong value")
     return f"healed after {now() - began:.1f} s"
+
+
+@case("short-value-rots-in-the-cache")
+def corrupt_row(rig: Rig) -> str:
+    """A bit of a short value flips in the only node's block cache (disarmed: none). The node must not serve that, and must have the
+    right value after a restart."""
+    [node] = rig.cluster(1)
+    value = os.urandom(32)
+    insist(node.etcd.put, "booking", value)
+    node.stop(signal.SIGTERM)
+    serving(start([node]))
+    insist(node.etcd.get, "booking")
+    control(flip_in_memory(node, value, int(rig.armed)), "the value is not in the node's memory")
+    reply = node.etcd.get("booking")
+    require(not reply or reply.rows() == {"booking": value}, "a wrong value")
+    require(reply or until(lambda: node.proc.poll() is not None, 30), lambda: f"it neither serves nor stops: {node.says()}")
+    node.stop()
+    serving(start([node]), 30, require)
+    require(insist(node.etcd.get, "booking").rows() == {"booking": value}, "a wrong value after the restart")
+    return "it served the right value" if reply else "it stopped, and then served the right value"

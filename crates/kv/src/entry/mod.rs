@@ -142,6 +142,8 @@ impl Iterator for Effects {
 pub(crate) struct Place {
     offset: u32,
     ordinal: u32,
+    /// A hash of its bytes in the list.
+    check: u32,
 }
 
 impl Place {
@@ -151,18 +153,26 @@ impl Place {
     }
 
     /// The same, with the hash of its value if that lies in the body.
+    ///
+    /// It panics if the memory has corrupted the effect since. On an idle node, a recent row stays for days.
     pub fn effect_and_hash_in(self, index: Index, payload: &[u8]) -> (Effect<&[u8]>, Option<u64>) {
         let (list, id) = (Frame::of(payload).list, ValueId { index, ordinal: self.ordinal });
-        let mut rest = &payload[list.start + self.offset as usize..list.end];
-        let mut last_hash = None;
+        let from = &payload[list.start + self.offset as usize..list.end];
+        let (mut rest, mut last_hash) = (from, None);
         let effect = list::take_effect(&mut rest, &payload[list.end..], id, |bytes, hash| {
             last_hash = hash;
             bytes
         });
-        let effect = effect.expect("it was read before");
+        let effect = effect.filter(|_| check_between(from, rest) == self.check);
+        let effect = effect.expect("a row is corrupt in memory: start the node again");
         let value_hash = effect.content.and(last_hash);
         (effect, value_hash)
     }
+}
+
+/// A hash of the bytes that were taken `from` a list, of which `rest` is left.
+fn check_between(from: &[u8], rest: &[u8]) -> u32 {
+    list::hash_of(&from[..from.len() - rest.len()]) as u32
 }
 
 /// Each effect in a payload, with its place, as if its entry had the index 0. They end with `None` if one
@@ -174,9 +184,10 @@ pub(crate) fn placed_effects(
     let (body, len, mut rest) = (&payload[list.end..], list.len(), &payload[list]);
     (0..).map_while(move |ordinal| {
         rest.first()?;
-        let place = Place { offset: (len - rest.len()) as u32, ordinal };
-        let id = ValueId { index: Index(0), ordinal };
+        let (from, id) = (rest, ValueId { index: Index(0), ordinal });
         let effect = list::take_effect(&mut rest, body, id, |it, _| it);
+        let offset = (len - from.len()) as u32;
+        let place = Place { offset, ordinal, check: check_between(from, rest) };
         let effect = effect.filter(|_| version == Version::Five);
         if effect.is_none() {
             rest = &[];

@@ -160,3 +160,12 @@ pub fn contents(view: &impl View) -> Result<Vec<KeyValue>, Refusal> {
     let Response::Range(range) = read(view, &Request::Range(everything()))? else { unreachable!() };
     Ok(range.kvs)
 }
+
+/// Flips a bit of the last of these bytes where they are, as faulty memory would.
+pub fn flip_in_memory(bytes: &[u8]) {
+    use std::os::unix::fs::FileExt;
+    let byte = bytes.last().unwrap();
+    let memory = std::fs::File::options().write(true).open("/proc/self/mem").unwrap();
+    let address = std::ptr::from_ref(byte).expose_provenance() as u64;
+    memory.write_all_at(&[byte ^ 1], address).unwrap();
+}

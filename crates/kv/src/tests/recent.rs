@@ -113,7 +113,21 @@ fn a_long_value_that_the_memory_has_corrupted_is_not_served() {
     read_from_bad_memory(200);
 }
 
-/// A known issue. A short value has no hash of its own.
+#[test]
+fn a_short_value_that_is_corrupted_while_it_is_a_recent_row_is_not_served() {
+    let (mut serial, mut recent) =
+        (Serial::default(), RecentRows::new(tidemark_log::Index(0), 1 << 20));
+    serial.run(&put("key", "alice")).unwrap();
+    recent.extend(&serial.log);
+    crate::testing::flip_in_memory(
+        serial.log[0].payload.windows(5).find(|it| it == b"alice").unwrap(),
+    );
+    let read = std::thread::spawn(move || recent.patch_for(&get("key")));
+    let panic = read.join().expect_err("a wrong value");
+    assert!(panic.downcast_ref::<String>().unwrap().contains("corrupt in memory"));
+}
+
+/// A known issue. A short value gets a hash only as it enters the recent rows, and here its bit flips before that.
 #[test]
 #[should_panic(expected = "a wrong value")]
 fn a_short_value_that_the_memory_has_corrupted_is_not_served() {

@@ -50,7 +50,7 @@ impl HashIndex {
             }
             let offset = (slot & self.offset_mask) - 1;
             if slot & !self.offset_mask == self.tag_of(hash)
-                && Version::at(arena.bytes(), offset).key == key
+                && Version::at(arena.bytes(), offset).checked().key == key
             {
                 return (place, offset);
             }

@@ -86,7 +86,7 @@ impl<'a> Iterator for Merge<'a> {
     type Item = Version<'a>;
 
     fn next(&mut self) -> Option<Version<'a>> {
-        self.next_place().map(|(arena, offset)| Version::at(arena, offset))
+        self.next_place().map(|(arena, offset)| Version::at(arena, offset).checked())
     }
 }
 

@@ -144,7 +144,7 @@ impl MemtableView {
         while offset != NOWHERE {
             let version = Version::at(self.arena.bytes(), offset);
             if self.shows(offset) {
-                return Some(version);
+                return Some(version.checked());
             }
             offset = version.earlier();
         }

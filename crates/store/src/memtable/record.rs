@@ -1,13 +1,14 @@
 //! The bytes of one version of a record in memory. They are never stored. Numbers are little-endian.
 //!
 //! ```text
-//! earlier u32 | key_len u32 | value_len u32 | flags u8 | key | value | index u64?
+//! earlier u32 | key_len u32 | value_len u32 | flags u8 | key | value | index u64? | check u32
 //! ```
 //!
 //! `earlier` is the offset of the key's previous version in the same memtable. A version has the `index` of its
-//! entry if it creates or deletes one of the clients' keys.
+//! entry if it creates or deletes one of the clients' keys. `check` is a hash of the fields between `earlier` and itself.
 
 use tidemark_log::Index;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Where a version is in its memtable.
 pub(super) type Offset = u32;
@@ -15,6 +16,7 @@ pub(super) type Offset = u32;
 /// Stands for the version before a key's first.
 pub(super) const NOWHERE: Offset = Offset::MAX;
 const HEADER_BYTES: usize = 13;
+const CHECK_BYTES: usize = 4;
 const IS_DELETION: u8 = 1;
 const HAS_INDEX: u8 = 2;
 
@@ -39,6 +41,15 @@ impl<'a> Version<'a> {
     pub(super) fn at(bytes: &'a [u8], offset: Offset) -> Self {
         let bytes = &bytes[offset as usize..];
         Self { bytes, key: &bytes[HEADER_BYTES..][..number_at(bytes, 4) as usize] }
+    }
+
+    /// Panics if the memory has corrupted it. The node then stops, and its next start applies the log again.
+    ///
+    /// A bit flips in a booking that waits for a snapshot. It would be served, and saved under a sound checksum.
+    pub(super) fn checked(self) -> Self {
+        let (fields, check) = self.body().split_last_chunk().expect("a version has a check");
+        assert!(*check == check_of(fields), "a row is corrupt in memory: start the node again");
+        self
     }
 
     /// Its value, or `None` if it is a deletion.
@@ -67,12 +78,16 @@ impl<'a> Version<'a> {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.value_end() + if self.has(HAS_INDEX) { size_of::<Index>() } else { 0 }
+        self.value_end() + CHECK_BYTES + if self.has(HAS_INDEX) { size_of::<Index>() } else { 0 }
     }
 
     fn value_end(&self) -> usize {
         HEADER_BYTES + self.key.len() + number_at(self.bytes, 8) as usize
     }
+}
+
+fn check_of(fields: &[u8]) -> [u8; CHECK_BYTES] {
+    (xxh3_64(fields) as u32).to_le_bytes()
 }
 
 fn number_at(bytes: &[u8], at: usize) -> u32 {
@@ -127,7 +142,7 @@ impl Changes {
 
     /// Adds a put, or without a `value` a deletion. If it changes a key's [`Presence`], `changed_at` is its entry.
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>, changed_at: Option<Index>) {
-        let bytes = value.unwrap_or_default();
+        let (bytes, start) = (value.unwrap_or_default(), self.bytes.len());
         for number in [NOWHERE, key.len() as u32, bytes.len() as u32] {
             self.bytes.extend(number.to_le_bytes());
         }
@@ -137,6 +152,7 @@ impl Changes {
         if let Some(index) = changed_at {
             self.bytes.extend(index.0.to_le_bytes());
         }
+        self.bytes.extend(check_of(&self.bytes[start + size_of::<Offset>()..]));
         self.count += 1;
     }
 }

@@ -18,6 +18,8 @@ use crate::error::{At, StoreError};
 const TABLE_FORMAT_VERSION: i32 = 7;
 /// RocksDB writes and syncs its files in pieces of this size.
 const WRITE_PIECE_BYTES: u64 = 64 << 10;
+/// The size of the hash that each record has in the block cache. It is never stored.
+const CACHED_RECORD_CHECK_BYTES: u8 = 2;
 /// Level 0 is compacted once it has this many files.
 const LEVEL_0_FILES_MERGED: u64 = 8;
 
@@ -68,6 +70,8 @@ pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
     let mut options = Options::default();
     options.set_block_based_table_factory(&table);
     options.set_paranoid_checks(true);
+    // A block's checksum is verified only as it enters the cache, where it may stay for months.
+    options.set_block_protection_bytes_per_key(CACHED_RECORD_CHECK_BYTES);
     options.set_max_open_files(int(config.open_tables_max()));
     options.set_table_cache_num_shard_bits(if config.open_files_max < 1024 { 0 } else { 4 });
     // More would be started at each open, and RocksDB aborts the process if it is refused one.

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod backup;
+mod bad_memory;
 mod blobs;
 mod checkpoint;
 mod clears;
