@@ -66,7 +66,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Two disks go back while the third holder is away | Deliberate | Four of five must serve after a power cut. `two_rolled_back_disks_lose_no_write_while_its_third_holder_is_away` is expected to fail |
 | A recovery takes another cluster's state from before 0.1 | In part | [It needs `--after`](bugs/a-second-recovery-refused-the-first-ones-consent.md). It still cannot know |
 | A second recovery on slow clocks reports too small a loss | In part | [Gross errors are refused](bugs/a-recovery-believed-a-reset-clock.md). Left: `a_recovery_on_a_slow_clock_reports_the_writes_of_another_that_it_never_met` |
-| A node's memory corrupts a value | In part | [Long values are checked](bugs/values-in-memory-were-not-checked.md). Left: `a_short_value_that_the_memory_has_corrupted_is_not_served` |
+| A node's memory corrupts a value | In part | [Long values are checked](bugs/values-in-memory-were-not-checked.md), and so are [stored rows](bugs/short-values-in-memory-were-not-checked.md). Left: `a_short_value_that_the_memory_has_corrupted_is_not_served` |
 | A restored relaxed leader reuses a revision | Open | `a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_took` |
 | An old majority runs out of its successor's reach | Deliberate | No message differs. `an_old_majority_stops_for_a_successor_that_it_cannot_reach` is expected to fail |
 | A good copy of a value of state format 2 is not believed | Open | `a_value_that_was_corrupt_everywhere_during_its_conversion_is_served_once_a_good_copy_turns_up`. Believing its CRC [gave wrong values](bugs/a-backup-took-another-buyers-record-from-its-base.md) |

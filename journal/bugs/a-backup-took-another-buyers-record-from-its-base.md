@@ -16,6 +16,9 @@ a base's running hash through the log. It was sound, but served only a base with
 
 **Cost** A value that was damaged on every member before its state left version 2 is not taken from a base. The backup names its key, and the base keeps its copy.
 
+**Still open** Nor is such a value served if a good copy turns up (`a_value_that_was_corrupt_everywhere_during_its_conversion_is_served_once_a_good_copy_turns_up`). That has no safe fix.
+All that remains of the value is its length and its CRC, and Alice's and Bob's records agree in both. Whatever takes the good copy takes the wrong one too, as the code above did.
+
 ## A relative
 
 If the donor listed a value with no check at all, a backup linked the base's file wherever the lengths and all other hashes agreed. A transfer did the same with the files of an earlier try.

@@ -17,3 +17,6 @@ A rewrite takes the hashes of its own rows in place of a list's, unless two peer
 
 **Still open** A replaced value has no row, and a row from before version 0.1 has no hash until the backfill reaches it. Refusing their only copy would lose it in the usual case, in which it is right.
 The old test had only such rows, and stays as `a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy`.
+
+**Why that has no full fix** With no hash of its own and no second copy, the node sees the same whether the peer's bytes are right or wrong. It can only believe both or refuse both.
+Its own bytes could refute the peer if their file still passed its CRC. But that CRC [is no proof for records that end with their own](a-backup-took-another-buyers-record-from-its-base.md), so we did not build on it.

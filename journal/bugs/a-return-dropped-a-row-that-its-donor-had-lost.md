@@ -25,3 +25,8 @@ It is skipped after `upgrade finish`, once the node has compared all its rows wi
 
 **Still open** If no member that answers has the row, and the history does not reach back, the row looks exactly like a deleted one. The old test was such a case, and stays as
 `a_return_from_beyond_the_history_keeps_a_row_that_all_others_have_lost`. An election during the fetch, or a large delete that the old state had not swept, also takes evidence away.
+
+**Why that has no exact fix** Take two runs. In one, the others have lost the row. In the other, a client deleted it during the absence, and the log and the history of that are gone.
+The returning node has the same rows in both, and so has every member that answers. Only the running hashes differ, and nobody can check those without the entries.
+So a rule that keeps the row in the first run brings back, or refuses, a deleted key in the second, which is every ordinary return.
+The donor's counts give no proof, since they are counted again from its rows. Its list of values could hint at a long value without a row, but says nothing of a short one. We did not build that.

@@ -15,3 +15,15 @@ Each pass of the scrub also counts every bucket again, and corrects it. Only for
 **Cost** After an upgrade, counts need scans until the node has read all its rows. Version 0.1 takes a marked record for a stale one, so the same holds after a rollback. Each pass of the scrub reads the rows once more.
 
 **Still open** A differing row that is overwritten under the new version, before a comparison finds it, leaves a wrong count until the next pass after a snapshot. Noticing it at once would need a read for each write that is applied.
+`a_count_is_right_as_soon_as_a_missed_row_is_overwritten` is expected to fail.
+
+**An attempt that failed** We had the store look up each key as it applied a write, which is what a correction needs, and measured 4,000 overwrites among 600,000 keys with the tests' small block cache, on a busy machine.
+
+| | Time to apply a write |
+|---|---:|
+| Without the lookup | 1.5 µs |
+| With it, and the tables in the page cache | 24 µs |
+| With it, and cold tables | 139 µs |
+
+So a node with a large state would apply 7,000 writes a second, against a target of 40,000, and would do so during the upgrade. We left that out.
+To believe no count until the first comparison has ended would make every page of a range scan to its end, for as long as a member is down or the scrub is off. We did not build that.
