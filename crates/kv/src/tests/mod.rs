@@ -15,3 +15,4 @@ mod prefetch;
 mod prepared;
 mod recent;
 mod rights;
+mod stale_attachments;

@@ -25,7 +25,7 @@ fn change(action: Action, user: &str, role: &str) -> Request {
 }
 
 /// Users are on since change 7, `app` may use the keys that begin with `a`, and lease 1 exists.
-fn with_users() -> Serial {
+pub(super) fn with_users() -> Serial {
     let mut model = Serial::default();
     model.run(&Request::Command(Command::Grant(LeaseGrantRequest { id: 1, ttl: 9 }))).unwrap();
     for (action, user, role) in [

@@ -11,7 +11,7 @@ use tidemark_formats::ClusterVersion;
 
 use super::clock::{self, Clock};
 use super::rows::{Lease, check_open};
-use crate::attachments::{Named, attached_key, is_of_hidden_key};
+use crate::attachments::{Named, OfLease};
 use crate::auth::Use;
 use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX};
 use crate::commands::{Access, Kind, Right, Rows};
@@ -135,12 +135,14 @@ impl Kind for LeaseTimeToLiveRequest {
         reply.ttl = if lease.is_closed { 0 } else { left.cast_signed().min(lease.ttl - 1) };
         reply.granted_ttl = lease.ttl;
         if self.keys {
-            let (named, mut budget) = (Named::alone(self.id), ByteBudget::new(RESPONSE_BYTES_MAX));
-            rows.before.scan(Table::Attachments, named.attachments(), &mut |row| {
-                let key = Bytes::copy_from_slice(attached_key(row.key));
-                if is_of_hidden_key(row, rows.before.clears()) {
+            let mut budget = ByteBudget::new(RESPONSE_BYTES_MAX);
+            // An attachment alone proves nothing, since version 0.1 may have missed its key's row.
+            let of_lease = OfLease { keys: rows.before, lease: self.id };
+            of_lease.scan(Table::Keys, Span::From(b""), &mut |row| {
+                if row.hidden_at(of_lease.clears()).is_some() {
                     return Ok(());
                 }
+                let key = Bytes::copy_from_slice(row.key);
                 budget.take(size_of::<Bytes>() + bytes_field::encoded_len(1, &key))?;
                 reply.keys.push(key);
                 Ok(())
