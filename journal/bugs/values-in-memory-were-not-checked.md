@@ -25,4 +25,4 @@ which would be 0.4% of a core for each pass at 40,000 values of 1 KiB a second. 
 A long key has a hash in its entry, which is checked when that is applied, but not when the recent rows are searched. `a_short_value_that_the_memory_has_corrupted_is_not_served` is expected to fail.
 
 The tester of this fix found that a leader also resends such an entry from its own memory for ever, as version 0.1 does (`leader-resends-a-corrupt-entry`). The follower refuses it, so only availability suffers.
-We did not attempt a fix. The leader could check the entries that it sends again, and evict a corrupt one once its log has written it.
+That is [fixed](a-leader-resent-a-corrupt-entry.md).

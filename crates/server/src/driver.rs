@@ -298,7 +298,7 @@ impl Driver {
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
         match event {
             Event::Call(call) => self.new_calls.push_back(call),
-            Event::Peer(event) => self.handle_peer_event(event, now),
+            Event::Peer(event) => self.handle_peer_event(event, now)?,
             Event::Log(notice) => self.handle_notice(notice, now)?,
             Event::State(report) => self.handle_report(report, now)?,
             Event::Reader(ReaderEvent::Prefetched(since, results)) => {
@@ -385,7 +385,7 @@ impl Driver {
         Break(Ok(Exit::Restart))
     }
 
-    fn handle_peer_event(&mut self, event: PeerEvent, now: Instant) {
+    fn handle_peer_event(&mut self, event: PeerEvent, now: Instant) -> Flow {
         match event {
             PeerEvent::Messages(from, admission, messages, _permit) => {
                 for message in messages {
@@ -396,7 +396,8 @@ impl Driver {
                         break;
                     }
                     if !admission.holds_for(roster.address_of(&from.name)) {
-                        return self.core.handle(Input::MessagesLost(&from.name));
+                        self.core.handle(Input::MessagesLost(&from.name));
+                        break;
                     }
                     self.stage_timer.received(&from.name, &message, now);
                     if let Some(trace) = &mut self.write_trace {
@@ -417,7 +418,12 @@ impl Driver {
             PeerEvent::Unreachable(name, why) => self.core.handle(Input::Unreachable(&name, &why)),
             PeerEvent::InboundOpened(name) => self.links.hurry(&name),
             PeerEvent::InboundClosed(name) => self.core.handle(Input::MessagesLost(&name)),
+            PeerEvent::CorruptEntry => {
+                tracing::error!("an entry is corrupt in memory; reopening the log and the state");
+                return Break(Ok(Exit::Restart));
+            }
         }
+        Continue(())
     }
 
     fn handle_notice(&mut self, notice: Notice, now: Instant) -> Flow {

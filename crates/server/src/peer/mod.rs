@@ -29,6 +29,7 @@ mod protocol;
 mod read_threads;
 mod receiver;
 mod redial;
+mod resend_check;
 mod riders;
 mod roster;
 pub(crate) mod state_call;
@@ -72,4 +73,6 @@ pub(crate) enum PeerEvent {
     InboundOpened(Name),
     /// A connection on which that name had sent something has ended, so messages from it may have been lost.
     InboundClosed(Name),
+    /// An entry that this node was about to send fails its own hashes.
+    CorruptEntry,
 }

@@ -30,6 +30,7 @@ use super::handshake::TakenForCopy;
 use super::occupants::{Occupancy, ProcessId};
 use super::protocol::Protocol;
 use super::redial::{LASTING, Redial};
+use super::resend_check::{CorruptEntry, ResendCheck};
 use super::riders::Riders;
 use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::mailbox::Mailbox;
@@ -382,6 +383,9 @@ impl Keeper {
         *self.shared.queues.lock() = None;
         *self.shared.connections.lock() = None;
         self.events.post(PeerEvent::Down(self.name.clone()));
+        if error.get_ref().is_some_and(<dyn Error + Send + Sync>::is::<CorruptEntry>) {
+            self.events.post(PeerEvent::CorruptEntry);
+        }
         error
     }
 
@@ -460,11 +464,19 @@ struct Connection {
     unsent: BytesMut,
     /// Whether TLS may still hold bytes that it has accepted.
     needs_flush: bool,
+    resend_check: ResendCheck,
 }
 
 impl Connection {
     fn new(stream: Stream, protocol: Protocol) -> Self {
-        Self { stream, protocol, batch: Vec::new(), unsent: BytesMut::new(), needs_flush: false }
+        Self {
+            stream,
+            protocol,
+            batch: Vec::new(),
+            unsent: BytesMut::new(),
+            needs_flush: false,
+            resend_check: ResendCheck::default(),
+        }
     }
 
     /// The peer never writes here, so a read ends only when the connection does.
@@ -480,6 +492,7 @@ impl Connection {
 
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         for message in self.batch.drain(..) {
+            self.resend_check.check(&message)?;
             frame::put(&mut self.unsent, |out| self.protocol.encode(&message, out));
         }
         while !self.unsent.is_empty() {

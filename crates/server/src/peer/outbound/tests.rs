@@ -304,3 +304,29 @@ async fn a_dead_process_is_reported_whether_its_proxy_closes_or_waits_or_another
         assert!(pair.hear_unreachable().await.contains(cause), "{cause}");
     }
 }
+
+#[tokio::test]
+async fn a_new_connection_reports_an_entry_that_the_memory_has_corrupted() {
+    use tidemark_kv::testing::{Serial, flip_in_memory};
+    /// An append in term 3 after index 4, and the term of its one entry.
+    const HEADER: [u8; 31] = [
+        0, 1, 8, 1, 9, 2, 0, 0, 3, 4, 3, 4, 3, 0, 0, 0, 0, 5, 6, 7, 3, 4, 0, 3, 0, 0, 0, 0, 0, 0, 0,
+    ];
+    let mut model = Serial::default();
+    model.run(&put(0, 200)).unwrap();
+    let tidemark_log::Entry { kind, payload, .. } = model.log.remove(0);
+    let len = (payload.len() as u32).to_le_bytes();
+    let bytes = bytes::Bytes::from([&HEADER[..], &[kind], &len, &payload].concat());
+    let [sound, corrupt] = [(); 2].map(|()| PeerMessage::decode(bytes.clone()).unwrap());
+
+    let mut pair = Pair::new(LARGE_BYTES);
+    let mut peer = pair.accept().await;
+    pair.links.send(&"peer".into(), sound);
+    pair.links.flush(false);
+    soon(await_frame(&mut peer.bulk, |body| !body.is_empty())).await;
+    flip_in_memory(&bytes);
+    pair.links.send(&"peer".into(), corrupt);
+    pair.links.flush(false);
+    pair.hear_down().await;
+    assert!(matches!(soon(pair.events.recv()).await, Some(PeerEvent::CorruptEntry)));
+}
