@@ -182,6 +182,7 @@ the next number.
 | 285 | [A node takes back its own tail](decisions/285-a-node-takes-back-its-own-tail.md) | Whole or not at all, with no new rule of voting. |
 | 286 | [A recovery keeps every expiry](decisions/286-a-recovery-keeps-every-expiry.md) | One disk has two histories, which need opposite outcomes. |
 | 287 | [A gate for openraft's network](decisions/287-a-gate-for-openrafts-network.md) | A rebooted member asks the others what it may have forgotten. |
+| 300 | [Under the adapters, a move raises the term](decisions/300-a-move-raises-the-term.md) | The original sees that term, and counts as rebooted. |
 | 290 | [A guest writes only to win](decisions/290-a-guest-writes-only-to-win.md) | Undone: elections published values that their candidates had replaced. |
 | 295 | [A watcher searches the sweep](decisions/295-a-watcher-searches-the-sweep.md) | The log shows whether a large lease had any of a watcher's keys. |
 

@@ -35,7 +35,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Two old disks outvote a third holder that is up | Fixed | [The wait has no bound](bugs/two-old-disks-outvoted-a-third-that-was-up.md) |
 | Two machines with one id and host name count as one | Fixed | [Two more signs tell them apart](bugs/twin-machines-counted-as-one.md) |
 | The adapters miss a rolled-back or emptied disk | In part | [Fixed under raft-rs](bugs/an-adapter-voted-on-an-old-disk.md), and for openraft hosts that use [the gate](decisions/287-a-gate-for-openrafts-network.md). Left: `member_that_boots_on_an_old_disk_catches_up_before_it_votes`, `raft-rs-old-disk-from-before-any-learner` |
-| The adapters forget that they were replaced, or accept two losses | In part | [The stop is saved](bugs/a-replaced-majority-served-again.md). Left under openraft: `of_two_members_that_accept_a_loss_and_can_meet_at_most_one_takes_writes` |
+| The adapters forget that they were replaced, or accept two losses | In part | [The stop is saved](bugs/a-replaced-majority-served-again.md). Left: two members that cannot reach each other when the second accepts |
 | The adapters miss two histories within one generation | Open | `raft-rs-two-histories-in-one-generation`. [No fix was tried](bugs/a-replaced-majority-served-again.md) |
 | An import keeps a hold that was released meanwhile | Fixed | [It fails the import](bugs/an-import-succeeded-with-less-than-etcd-had.md) |
 | A watch from the future resumes too early | Fixed | [It is created just before its start](bugs/watches-differed-from-etcds.md) |
@@ -248,7 +248,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | What | Verdict | Evidence |
 |---|---|---|
 | The salvage names its directory by its process id | Fixed | [The name is random](bugs/the-salvage-invented-an-entry.md) |
-| An entry larger than a follower's segment stops it | Open | *Tried here,* and it does: `raft-rs-follower-with-smaller-segments` |
+| An entry larger than a follower's segment stops it | Fixed | [Its segment is stretched](bugs/an-entry-outgrew-a-followers-segments.md) |
 | The salvage corrects no bit behind a lost record | Fixed | `a_flipped_bit_is_corrected_just_behind_a_lost_record` |
 | A free segment whose `stat` fails stops every open | Fixed | `a_free_segment_that_cannot_be_examined_is_left_alone` |
 | An openraft member may stay in doubt after it has caught up | Not tried | Its floor is computed as before |
@@ -343,7 +343,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A power cut may empty the record of a volume | Fixed | `a_record_is_never_overwritten_in_place` |
 | A missing bind mount goes unnoticed | Fixed | *Tried here,* and [a slot was sold twice](bugs/init-overlooked-a-missing-bind-mount.md) |
 | A stopped voter's removal escapes the count of copies | Fixed | [It was real](bugs/removals-left-one-copy-of-the-state.md) |
-| Under raft-rs, an emptied member and an unstarted founder elect each other | Open | *Tried here,* and a slot was sold twice: `raft-rs-emptied-member-meets-a-new-founder`. [They look like two founders](decisions/240-unconfirmed-members-under-raft-rs.md) |
+| Under raft-rs, an emptied member and an unstarted founder elect each other | Fixed | [The first election needs one voter more too](bugs/an-emptied-member-passed-for-a-founder.md) |
 | A follower serves no serializable read after a refusal | Deliberate | Otherwise it [could go back in time](bugs/a-follower-went-back-in-time.md) |
 | The simulator accepts a sole voter's wait unchecked | Refuted | By [a reader](runs/changed-tests-after-version-0.1.md), the cluster must still be beyond repair |
 

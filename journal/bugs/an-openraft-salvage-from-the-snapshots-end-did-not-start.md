@@ -8,6 +8,9 @@
 
 **Fix** A write follows an entry of the same leader, so the store derives the id from it. If the log begins with a blank entry or a membership, only the host knows that id. That part stays open, since a guessed leader could hide a gap.
 
+The store cannot do better alone. Take two logs whose first entry is the blank entry of term 3, behind an entry of term 1 in one and of term 2 in the other. Their salvages are the same, and openraft asks for that id before it shows the store any other.
+A guess that is too high refuses the start. One that is too low would go to followers as `prev_log_id`, and contradict an entry that they have committed.
+
 **Test** `member_starts_on_a_log_that_was_salvaged_from_within_its_snapshot` now has that base too. Another test had required the refusal.
 
 **Cost** None.

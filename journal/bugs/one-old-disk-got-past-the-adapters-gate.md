@@ -21,4 +21,4 @@ A learner cannot campaign, so one that an election needs must not have the longe
 | `raft-rs-recount-spans-a-rollback` | A disk that was rolled back during the recount gave a new vote, beside stale answers | Only the starts that gave the first votes count | `recount_takes_no_answer_from_a_later_start` |
 | `raft-rs-restarted-learner-drops-a-sale`, `raft-rs-sole-voter-leads-a-term-twice` | A learner judged by its commit index, which a restart lowers, and by a vote that it never casts | It judges by whether the sole voter has led the term of its last entry | `old_sole_voter_waits_while_a_restarted_learner_has_what_it_forgot` |
 
-`raft-rs-old-disk-from-before-any-learner` stays. That disk knows no other member, and so sees just what a cluster that never grew does. [Waiting was tried](../decisions/287-a-gate-for-openrafts-network.md#a-raft-rs-disk-from-before-any-learner).
+`raft-rs-old-disk-from-before-any-learner` stays. That disk knows no other member, and so sees just what a cluster that never grew does: the same bytes, an empty runtime directory, and no message. Nothing that is written later can help, since the rollback takes it. [Waiting was tried](../decisions/287-a-gate-for-openrafts-network.md#a-raft-rs-disk-from-before-any-learner).

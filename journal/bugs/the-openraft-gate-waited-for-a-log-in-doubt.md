@@ -14,7 +14,4 @@
 
 ## What that tester found besides
 
-Neither was attempted, for lack of time.
-
-- `openraft-back-on-the-old-host`: the first machine's runtime directory vouches for the original of a moved member without any limit. The server's rule would close it: that word lapses after five minutes, and a moved member waits as long.
-- A leader that removes itself is no voter of the newest membership, so the gate does not ask it, although it still counts a forgotten acknowledgement. `openraft-old-disk-beside-a-leaving-leader` shows it. To count that leader's log could make the others wait for a log that cannot be elected.
+[The original of a moved member was believed](the-adapters-believed-the-original-of-a-move.md), and [a leader that removes itself was not asked](old-disks-got-past-the-openraft-gate.md).

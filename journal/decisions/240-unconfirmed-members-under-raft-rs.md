@@ -15,7 +15,7 @@ Only the last was built. It is the server's rule, outside raft-rs: `unconfirmed.
 **Cost.** With one of three members down, a reboot of another stops the cluster until the first is back, or the operator uses `Settings::vouch_for_disk`. A reboot costs one more save of the vote.
 Version 0.1 refuses the record of an unconfirmed member as undecodable.
 
-**What it does not cover.** Two old disks at once. An emptied member beside one that has never started, which look like two founders. A candidate or leader of version 0.1.
+**What it does not cover.** Two old disks at once. [At first](../bugs/an-emptied-member-passed-for-a-founder.md), an emptied member beside one that had never started. A candidate or leader of version 0.1.
 It has been through no model, and a tester found [four holes](../bugs/one-old-disk-got-past-the-adapters-gate.md) in it. The adapter's random histories roll no disk back.
 One run of 150 other histories, with three fixed voters and one disk that went back at random, lost nothing. That test was not kept, since a forked `FaultDisk` may repeat its nonce, and so its tag.
 

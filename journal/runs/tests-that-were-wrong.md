@@ -815,6 +815,8 @@ Its author ran it once as it is, and once with those 3 s, which reached the new 
 |---|---|---|
 | openraft's `old_member_takes_nothing_from_the_new_leader_although_its_host_checks_nothing` | It read the log by restarting a replaced member, which is the bug. It now requires that restart to fail, and finds the same entries after accepting a loss | Not yet |
 | The salvage's tests that flip a bit, the crash test, `openraft-wholly-salvaged-sole-voter` and the cases in `only_copies.py` | They required a correction without consent, which can invent an entry. They now ask for corrections, and keep their assertions | Not yet |
+| `bare_majority_founds_a_cluster_and_serves_after_a_reboot_once_it_is_vouched_for` | It required two founders of three to elect a leader, [which is the bug](../bugs/an-emptied-member-passed-for-a-founder.md). They must now wait until they are vouched for. The rest is unchanged | Not yet |
+| `raft-rs-back-on-the-old-host`, `openraft-back-on-the-old-host` | Their set-up assumed that A still leads after the move, which now causes an election. They find the new leader first. Both still fail without the fix | Not yet |
 | `an_append_waits_for_room_and_a_later_prefix_truncation_provides_it`, `a_prefix_truncation_never_overtakes_a_save` | The first required the overtaking that lost entries. Both now set `truncations_may_overtake`, and keep their assertions | Not yet |
 
 ## Version 0.1, from `d7a400b7` on

@@ -31,6 +31,12 @@ pub struct Config {
     /// The room for entries in a segment, from 4 KiB to 1 GiB. It is reserved before the segment's
     /// first entry, unless the disk is nearly full. Default: 64 MiB.
     pub segment_size: u64,
+    // Off by default, because a host of version 0.1 may rely on `TooLarge` to bound its entries. It lets a
+    // follower store whatever its leader has committed, so the adapters always turn it on. See
+    // journal/bugs/an-entry-outgrew-a-followers-segments.md.
+    /// Whether an entry that is larger than a segment gets a longer one, of up to 1 GiB, instead of
+    /// [`Error::TooLarge`]. The additional space is not reserved in advance. Default: false.
+    pub stretches_segments: bool,
     /// A batch takes no further operation once it is this large. Default: 4 MiB.
     pub batch_bytes_max: u64,
     /// Appends are refused with [`Error::Busy`] while this much is queued. Default: 1 GiB.
@@ -108,6 +114,7 @@ impl Config {
             supersedes_copies: false,
             mode: Mode::Strict,
             segment_size: 64 << 20,
+            stretches_segments: false,
             batch_bytes_max: 4 << 20,
             queue_bytes_max: 1 << 30,
             mark_delay: Duration::ZERO,
@@ -128,7 +135,8 @@ impl Config {
 
     /// The largest payload that an entry may have: it must fit one segment.
     pub fn payload_bytes_max(&self) -> usize {
-        (self.segment_size as usize).saturating_sub(record::HEADER)
+        let room = if self.stretches_segments { SEGMENT_SIZE_MAX } else { self.segment_size };
+        (room as usize).saturating_sub(record::HEADER)
     }
 
     /// The length of a whole segment file.

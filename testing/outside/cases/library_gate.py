@@ -1,16 +1,13 @@
 """The gate that keeps a rebooted openraft member out of quorums."""
 
-import contextlib
 import itertools
-import json
 import random
 import shutil
-import socket
 import time
 
 from cases import case
 from cases.library_embedding import Network, OpenRaft, found_openraft, write
-from rig import background, control, premise, require, until
+from rig import background, control, require, until
 
 
 def image(member):
@@ -32,32 +29,6 @@ def brief(members):
     return [{key: m.status().get(key) for key in ("vote", "last", "leads", "doubt")} for m in members]
 
 
-class Links:
-    """A proxy before each member. It drops the requests that `passes` refuses, and changes none."""
-
-    def __init__(self, rig, count):
-        self.passes = lambda to, name, body: True
-        self.members = [OpenRaft(rig, id, port=100 + id).start("new") for id in range(1, count + 1)]
-        for m in self.members:
-            background(self.accept, socket.create_server(("127.0.0.1", 7000 + m.id)), m)
-
-    def accept(self, listener, member):
-        while True:
-            background(self.carry, listener.accept()[0], member)
-
-    def carry(self, stream, member):
-        with stream, contextlib.suppress(OSError, ValueError):
-            name, body = json.loads(stream.makefile().readline())
-            if self.passes(member, name, body) and (answer := member.call(name, body)) is not None:
-                stream.sendall(json.dumps({"ok": answer}).encode() + b"\n")
-
-    def found(self, voters):
-        first = self.members[0]
-        first.call("init", [m.id for m in voters])
-        premise(write([first], "first", 5), "the founder does not lead")
-        return self.members
-
-
 @case("openraft-damaged-log-is-the-longest")
 def damaged_log_is_the_longest(rig):
     """Three members lose power, the leader last, so that it has a few entries more. Its last one is damaged (disarmed: it is not).
@@ -75,39 +46,6 @@ def damaged_log_is_the_longest(rig):
     return "the cluster takes writes"
 
 
-@case("openraft-old-disk-beside-a-leaving-leader")
-def leaving_leader(rig):
-    """A leads, and removes itself from four voters. Only B gets that entry, and then a sale. B boots on a disk from between the two (disarmed:
-    on its own), and A cannot reach it. A reaches C again, and acknowledges the sale. A and C are then stopped. B and D must not forget it."""
-    links = Links(rig, 4)
-    a, b, c, d = links.found(links.members)
-    last = a.status()["last"] + 1
-
-    def is_early(name, body):
-        return name == "testify" or name == "append" and all(it["log_id"]["index"] < last for it in body["entries"])
-
-    links.passes = lambda to, name, body: is_early(name, body) or (to, name) == (b, "append")
-    background(a.call, "voters", [b.id, c.id, d.id], 30)
-    premise(until(lambda: b.status()["last"] == last, 5), f"B lacks entry {last}: {brief(links.members)}")
-    time.sleep(0.2)
-    old, answers = image(b), []
-    background(lambda: answers.append(a.call("write", "slot-7=alice", 30)))
-    premise(until(lambda: b.status()["last"] == last + 1, 5), "B lacks the sale")
-    time.sleep(0.2)
-    links.passes = lambda to, name, body: to is not b and is_early(name, body)
-    boot_on(b, old)
-    time.sleep(0.3)
-    links.passes = lambda to, name, body: (to, name) == (c, "append")
-    premise(until(lambda: answers, 10) and answers[0], "the sale is not acknowledged")
-    sold = a.state()
-    a.stop(), c.stop()
-    links.passes = lambda to, name, body: True
-    if write([b, d], "slot-7=bob", 10):
-        shown = max(b.state(), d.state(), key=len)
-        require(sold.items() <= shown.items(), f"A acknowledged {sold}, and B and D then applied {shown}")
-    return "the sale stands"
-
-
 @case("openraft-back-on-the-old-host")
 def back_on_the_old_host(rig):
     """B's directory is copied to another machine, where it starts as moved, and sells a slot with A. The move is undone: B starts on its first
@@ -119,9 +57,11 @@ def back_on_the_old_host(rig):
     moved.dir, moved.runtime = rig.root / "elsewhere/log", rig.root / "runtime-elsewhere"
     shutil.copytree(b.dir, moved.dir)
     moved.start("moved")
-    control(write([a], "moved") and until(lambda: "moved" in moved.state().values(), 10), "the moved member does not follow")
+    control(write([a, c, moved], "moved") and until(lambda: "moved" in moved.state().values(), 10), "the moved member does not follow")
+    if c.status().get("leads"):
+        a, c = c, a
     c.stop()
-    control(write([a], "slot-7=alice"), "no sale")
+    control(write([a, moved], "slot-7=alice") and until(lambda: "slot-7=alice" in a.state().values(), 10), "no sale")
     sold = a.state()
     a.stop(), moved.stop()
     if not rig.armed:
@@ -178,6 +118,8 @@ def raft_rs_back_on_the_old_host(rig):
     first_host = b.dir, b.runtime
     b.dir, b.runtime = shutil.copytree(b.dir, rig.root / "elsewhere/log"), rig.root / "runtime-elsewhere"
     b.start("moved"), a.do("propose", "moved"), network.tick(30)
+    control(until(lambda: network.tick() or any(m.said["leads"] for m in (a, b, c)), 10, 0), "no leader after the move")
+    next(m for m in (a, b, c) if m.said["leads"]).do("transfer", a.id), network.tick(3)
     c.stop()
     a.do("propose", "slot-7=alice"), network.tick(3)
     control("slot-7=alice" in (sold := a.state()).values(), "no sale")

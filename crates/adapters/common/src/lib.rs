@@ -3,6 +3,7 @@
 mod error;
 pub mod generation;
 mod log;
+pub mod moves;
 mod start;
 mod view;
 

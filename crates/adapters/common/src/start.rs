@@ -16,10 +16,10 @@ use crate::{Error, Result};
 pub enum Start {
     /// For the first time, under an id that this cluster has never used.
     New,
-    /// Again, on its own directory. An empty or copied one is refused.
+    /// Again, on its own directory. An empty one is refused, and so is one that is seen to be a copy.
     Restart,
     /// On a directory that was copied while the member was stopped, and has not run since. One that
-    /// this machine knows to be out of date is refused.
+    /// this machine knows to be out of date is refused. On another machine, it [causes an election](crate::moves).
     Moved,
     /// As the only voter of a new cluster, which begins with all that this member still has.
     /// **Committed entries may be lost for good.** It is for a cluster that can elect nobody.
@@ -32,11 +32,13 @@ pub enum Start {
 
 impl Start {
     /// Examines a log, and refuses one that does not fit this start.
-    pub fn examine(self, disk: Arc<dyn Disk>, config: Config) -> Result<Found> {
+    pub fn examine(self, disk: Arc<dyn Disk>, mut config: Config) -> Result<Found> {
         if config.mode != Mode::Strict {
             let problem = "the relaxed mode needs election rules that this Raft library lacks";
             return Err(tidemark_log::Error::Config(problem).into());
         }
+        // A follower cannot refuse an entry, and its leader may have larger segments.
+        config.stretches_segments = true;
         let dir = config.dir.clone();
         let found = Log::examine(disk, config)?;
         match (self, found.fresh, found.copied) {

@@ -9,11 +9,15 @@
 //! | Asking | Nobody | Nobody | No |
 //! | Bounded | A leader that nobody had deposed | A later candidate whose log reaches the bound | No |
 //! | Confirmed, once its own disk reaches the bound | Any leader | Any candidate | Yes |
+//!
+//! A member that has only restarted asks too, since it may be the original of a [moved](tidemark_log_member::moves)
+//! one. It is confirmed as soon as a majority rules that out.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use openraft::errors::{Fatal, RaftError};
 use openraft::raft::VoteRequest;
 use openraft::storage::RaftStateMachine;
@@ -22,9 +26,13 @@ use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::vote::{RaftLeaderId, RaftVote};
 use openraft::{Raft, RaftTypeConfig};
 use parking_lot::Mutex;
+use tidemark_log_member::generation;
 use tokio::sync::watch;
 
+use crate::Start;
+use crate::record::{term_of, term_of_leader};
 use crate::sign::Sign;
+use crate::succession::Succession;
 use crate::testimony::{Bound, Testimonies, Testimony};
 
 const PAUSE: Duration = Duration::from_millis(50);
@@ -48,7 +56,11 @@ enum Stage<C: RaftTypeConfig> {
     Asking {
         heard: Testimonies<C>,
         caller: Option<C::NodeId>,
+        /// The runtime directory vouches for the log.
+        is_vouched_for: bool,
     },
+    /// It has accepted a loss, and has yet to ask the old members whether one of them has too.
+    Succeeding(Succession<C>),
     Bounded(Bound<C>),
     Confirmed,
 }
@@ -63,15 +75,33 @@ pub(crate) struct Stored<C: RaftTypeConfig> {
     pub durable_vote: Option<C::LeaderId>,
 }
 
+impl<C: RaftTypeConfig> Stored<C> {
+    /// Whether openraft will reject a request with this vote, which tells its sender of the later term.
+    fn outdates(&self, vote: &VoteOf<C>) -> bool {
+        term_of_leader::<C>(self.durable_vote.as_ref()) > term_of::<C>(vote)
+    }
+}
+
 impl<C: RaftTypeConfig> Gate<C> {
     pub(crate) fn new(
+        start: Start,
+        move_term: u64,
         unconfirmed: Sign,
         stored: Stored<C>,
         is_doubt_over: watch::Receiver<bool>,
     ) -> Self {
-        let asking = Stage::Asking { heard: Testimonies(BTreeMap::new()), caller: None };
-        let stage = if unconfirmed.is_there() { asking } else { Stage::Confirmed };
+        let stage = if matches!(start, Start::New | Start::AcceptLoss) {
+            Stage::Confirmed
+        } else {
+            let is_vouched_for = !unconfirmed.is_there();
+            let heard = Testimonies::new(if is_vouched_for { 0 } else { move_term });
+            Stage::Asking { heard, caller: None, is_vouched_for }
+        };
         Self { state: Arc::new(Mutex::new(State { stage, unconfirmed, stored })), is_doubt_over }
+    }
+
+    pub(crate) fn succeed(&self, succession: Succession<C>) {
+        self.state.lock().stage = Stage::Succeeding(succession);
     }
 
     pub(crate) fn note(&self, change: impl FnOnce(&mut Stored<C>)) {
@@ -105,11 +135,13 @@ impl<C: RaftTypeConfig> Gate<C> {
 
     /// Whether to pass a `vote` or a `pre_vote` on.
     pub fn admits_candidate(&self, request: &VoteRequest<C>) -> bool {
-        let admits = match &mut self.state.lock().stage {
+        let State { stage, stored, .. } = &mut *self.state.lock();
+        let admits = match stage {
             Stage::Asking { caller, .. } => {
                 *caller = Some(request.vote.leader_id().node_id().clone());
-                false
+                stored.outdates(&request.vote)
             }
+            Stage::Succeeding(_) => stored.outdates(&request.vote),
             Stage::Bounded(bound) => {
                 bound.allows_vote(request.vote.leader_id(), request.last_log_id.as_ref())
             }
@@ -120,13 +152,20 @@ impl<C: RaftTypeConfig> Gate<C> {
 
     /// Whether to pass on an append with this vote and `leader_commit`, or a snapshot, which has no commit.
     pub fn admits_leader(&self, vote: &VoteOf<C>, commit: Option<&LogIdOf<C>>) -> bool {
-        let State { stage, stored, .. } = &mut *self.state.lock();
-        if let Stage::Asking { heard, caller } = stage {
+        let State { stage, stored, unconfirmed } = &mut *self.state.lock();
+        if let Stage::Asking { heard, caller, .. } = stage {
             *caller = Some(vote.leader_id().node_id().clone());
-            let Some(bound) = heard.bound_by_commit(vote.leader_id(), commit) else { return false };
-            *stage = Stage::Bounded(bound);
+            if let Some(bound) = heard.bound_by_commit(vote.leader_id(), commit)
+                && unconfirmed.leave().is_ok()
+            {
+                *stage = Stage::Bounded(bound);
+            }
         }
-        let Stage::Bounded(bound) = stage else { return true };
+        let bound = match stage {
+            Stage::Asking { .. } | Stage::Succeeding(_) => return stored.outdates(vote),
+            Stage::Bounded(bound) => bound,
+            Stage::Confirmed => return true,
+        };
         // Once the disk has the later vote, openraft itself tells a deposed leader so.
         [Some(vote.leader_id()), stored.durable_vote.as_ref()]
             .into_iter()
@@ -138,49 +177,112 @@ impl<C: RaftTypeConfig> Gate<C> {
         &self,
         raft: &Raft<C, SM>,
     ) -> Result<Testimony<C>, Fatal<C>> {
+        let is_in_doubt = !*self.is_doubt_over.borrow();
+        let durable_term = term_of_leader::<C>(self.state.lock().stored.durable_vote.as_ref());
         let (vote, reached) = {
             let stored = &self.state.lock().stored;
             // A member in doubt cannot be elected, so nobody may wait for its log.
-            (stored.vote.clone(), stored.reached.clone().filter(|_| *self.is_doubt_over.borrow()))
+            (stored.vote.clone(), stored.reached.clone().filter(|_| !is_in_doubt))
         };
-        let members = raft.with_raft_state(|it| it.membership_state.effective().clone()).await?;
-        Ok(Testimony { vote, reached, members: (*members).clone() })
+        let (members, committed) = raft
+            .with_raft_state(|it| {
+                (it.membership_state.effective().clone(), it.local_committed().cloned())
+            })
+            .await?;
+        Ok(Testimony {
+            vote,
+            durable_term,
+            reached,
+            committed,
+            is_in_doubt,
+            members: (*members).clone(),
+        })
     }
 
     /// Asks the other members until the gate is open, and then lets `raft` campaign. It fails if that has stopped.
     ///
     /// `ask` fetches a new [testimony](Self::testify) from the member with this id and, if that is known, this node.
-    /// It gives `None` after a failure or a timeout.
+    /// It gives `None` after a failure or a timeout, and several calls may be under way at once.
     pub async fn run<SM: RaftStateMachine<C>, F: Future<Output = Option<Testimony<C>>>>(
         self,
         raft: Raft<C, SM>,
         mut ask: impl FnMut(C::NodeId, Option<C::Node>) -> F,
-    ) -> Result<(), RaftError<C>> {
+    ) -> Result<(), RaftError<C>>
+    where
+        C::Term: TryFrom<u64>,
+    {
         let me = raft.node_id().clone();
         while !self.is_open() {
             let own = self.testify(&raft).await?;
-            for (id, node) in self.hear(me.clone(), own) {
-                if let Some(testimony) = ask(id.clone(), node).await {
-                    self.hear(id, testimony);
+            let succession = match &self.state.lock().stage {
+                Stage::Succeeding(succession) => Some(succession.clone()),
+                _ => None,
+            };
+            let mut unheard = self.hear(me.clone(), own.clone());
+            unheard.extend(succession.iter().flat_map(|it| it.old_members.clone()));
+            let mut answers = FuturesUnordered::new();
+            for (id, node) in unheard.into_iter().filter(|(id, _)| *id != me) {
+                let answer = ask(id.clone(), node);
+                answers.push(async move { (id, answer.await) });
+            }
+            while let Some((id, answer)) = answers.next().await {
+                let Some(testimony) = answer else { continue };
+                if let Some(succession) = &succession {
+                    if succession.is_rival(own.term(), &testimony) {
+                        // The store refuses a term of a later generation, and stops for good as replaced.
+                        let later = generation::begin(own.term(), 0).unwrap_or(u64::MAX);
+                        raise_term(&raft, &own, later).await?;
+                    }
+                } else if self.hear(id, testimony).is_empty() {
+                    break;
                 }
             }
+            if succession.is_some() {
+                self.vouch_for_disk();
+            }
+            raise_term(&raft, &own, self.term_min()).await?;
             if let Some(forgotten) = self.confirm_if_caught_up() {
                 raft.vote(forgotten).await?;
             }
-            C::sleep(PAUSE).await;
+            if !self.is_open() {
+                C::sleep(PAUSE).await;
+            }
         }
         raft.runtime_config().elect(true);
         Ok(())
     }
 
     /// Takes a testimony, and returns who has yet to be asked.
-    fn hear(&self, id: C::NodeId, testimony: Testimony<C>) -> Vec<(C::NodeId, Option<C::Node>)> {
-        let stage = &mut self.state.lock().stage;
-        let Stage::Asking { heard, caller } = stage else { return Vec::new() };
-        heard.0.entry(id).or_insert(testimony);
-        let Some(bound) = heard.bound_by_all() else { return heard.unheard(caller.clone()) };
+    fn hear(&self, id: C::NodeId, testimony: Testimony<C>) -> Vec<(C::NodeId, Option<C::Node>)>
+    where
+        C::Term: TryFrom<u64>,
+    {
+        let State { stage, stored, unconfirmed } = &mut *self.state.lock();
+        let Stage::Asking { heard, caller, is_vouched_for } = stage else { return Vec::new() };
+        heard.add(id, testimony);
+        if !*is_vouched_for {
+            heard.outlast_leaving_leaders();
+        } else if heard.rule_out_a_move(term_of_leader::<C>(stored.vote.as_ref())) {
+            *stage = Stage::Confirmed;
+            return Vec::new();
+        }
+        // This member must not wait for a term that it cannot take itself.
+        if !*self.is_doubt_over.borrow() || C::Term::try_from(heard.term_min).is_err() {
+            heard.term_min = 0;
+        }
+        let Some(bound) = heard.bound_by_all().filter(|_| unconfirmed.leave().is_ok()) else {
+            return heard.unheard(caller.clone());
+        };
         *stage = Stage::Bounded(bound);
         Vec::new()
+    }
+
+    /// The term that this member wants the voters to reach. They learn of it when it rejects their requests.
+    fn term_min(&self) -> u64 {
+        match &self.state.lock().stage {
+            Stage::Asking { heard, .. } => heard.term_min,
+            _ => 0,
+        }
     }
 
     /// If the disk lacks a vote of the bound, returns a request for that instead, whose answer nobody gets.
@@ -204,4 +306,20 @@ impl<C: RaftTypeConfig> Gate<C> {
         self.vouch_for_disk();
         None
     }
+}
+
+/// Brings the member that gave the testimony `own` up to `term`, by a vote for itself that nobody counts.
+async fn raise_term<C: RaftTypeConfig, SM: RaftStateMachine<C>>(
+    raft: &Raft<C, SM>,
+    own: &Testimony<C>,
+    term: u64,
+) -> Result<(), RaftError<C>>
+where
+    C::Term: TryFrom<u64>,
+{
+    let Some(term) = C::Term::try_from(term).ok().filter(|_| term > own.term()) else {
+        return Ok(());
+    };
+    let vote = VoteOf::<C>::from_leader_id(C::LeaderId::new(term, raft.node_id().clone()), false);
+    raft.vote(VoteRequest::new(vote, own.reached.clone())).await.map(drop)
 }

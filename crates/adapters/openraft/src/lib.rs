@@ -4,7 +4,7 @@
 //!
 //! After a reboot, a disk may be an old snapshot of itself. The member's [`Gate`] keeps it out of every quorum until
 //! the others have said what it may have forgotten. That protects against one old or damaged disk at a time, unless
-//! it is the only voter's.
+//! it is the only voter's. After a mere restart, the gate opens once a majority has answered.
 //!
 //! 1. Take [`LogStore::gate`], pass openraft's settings through [`Gate::settings`], and spawn [`Gate::run`].
 //! 2. Add one call between members, and answer it with [`Gate::testify`].
@@ -56,6 +56,7 @@ mod reader;
 mod record;
 mod sign;
 mod store;
+mod succession;
 mod testimony;
 
 pub use doubt::Doubt;

@@ -28,11 +28,21 @@ pub(crate) struct Record<C: RaftTypeConfig> {
     /// The member has heard from a cluster that has replaced its own.
     #[serde(default)]
     pub is_replaced: bool,
+    /// The term with which the gate is to [announce a move](tidemark_log_member::moves), or 0.
+    #[serde(default)]
+    pub move_term: u64,
 }
 
 impl<C: RaftTypeConfig> Record<C> {
     pub fn empty() -> Self {
-        Self { vote: None, purged: None, floor: None, member: None, is_replaced: false }
+        Self {
+            vote: None,
+            purged: None,
+            floor: None,
+            member: None,
+            is_replaced: false,
+            move_term: 0,
+        }
     }
 
     /// The term of the vote, or 0 if there is none or it is no number.
@@ -67,7 +77,11 @@ impl<C: RaftTypeConfig> Record<C> {
 }
 
 pub(crate) fn term_of<C: RaftTypeConfig>(vote: &VoteOf<C>) -> u64 {
-    vote.leader_id().term().as_u64().unwrap_or(0)
+    term_of_leader::<C>(Some(vote.leader_id()))
+}
+
+pub(crate) fn term_of_leader<C: RaftTypeConfig>(leader: Option<&C::LeaderId>) -> u64 {
+    leader.and_then(|it| it.term().as_u64()).unwrap_or(0)
 }
 
 /// Where the log keeps openraft's entry `index`, which counts from 0. The term is always 0: a

@@ -2,12 +2,12 @@
 
 use std::fmt::Display;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_log::{Config, Disk};
 
-/// An empty directory, whose name is a hash of the log's path.
+/// An empty directory.
 pub(crate) struct Sign {
     disk: Arc<dyn Disk>,
     pub path: PathBuf,
@@ -19,18 +19,20 @@ impl Sign {
     /// A and B commit entry 10. B's volume is emptied, and B starts as new under its old id. It would then
     /// help C to lead without that entry.
     pub fn has_run(disk: Arc<dyn Disk>, config: &Config, id: impl Display) -> Self {
-        Self::new(disk, config, &id.to_string(), "member")
+        let mut hasher = DefaultHasher::new();
+        (&config.dir, id.to_string()).hash(&mut hasher);
+        Self::new(disk, &config.runtime_dir, hasher.finish(), "member")
     }
 
     /// The log was opened while nothing vouched for it, and its [gate](crate::Gate) has not confirmed it since.
-    pub fn unconfirmed(disk: Arc<dyn Disk>, config: &Config) -> Self {
-        Self::new(disk, config, "", "unconfirmed")
+    ///
+    /// It is named after the log, as the file that vouches is. Under another path, that would be found without this.
+    pub fn unconfirmed(disk: Arc<dyn Disk>, runtime_dir: &Path, log_id: u64) -> Self {
+        Self::new(disk, runtime_dir, log_id, "unconfirmed")
     }
 
-    fn new(disk: Arc<dyn Disk>, config: &Config, id: &str, kind: &str) -> Self {
-        let mut hasher = DefaultHasher::new();
-        (&config.dir, id).hash(&mut hasher);
-        let path = config.runtime_dir.join(format!("tidemark-{:016x}.{kind}", hasher.finish()));
+    fn new(disk: Arc<dyn Disk>, runtime_dir: &Path, name: u64, kind: &str) -> Self {
+        let path = runtime_dir.join(format!("tidemark-{name:016x}.{kind}"));
         Self { disk, path }
     }
 

@@ -13,13 +13,14 @@ use openraft::vote::{RaftLeaderId, RaftVote};
 use openraft::{OptionalSend, RaftLogReader, RaftTypeConfig};
 use parking_lot::Mutex;
 use tidemark_log::{Config, Disk, Index, Stats, Ticket, Verdict};
-use tidemark_log_member::{MemberLog, generation};
+use tidemark_log_member::{MemberLog, generation, moves};
 use tokio::sync::watch;
 
 use crate::entry::{decode, earliest_known_id, encode};
 use crate::gate::Stored;
 use crate::record::{Record, place, term_of};
 use crate::sign::Sign;
+use crate::succession::Succession;
 use crate::{Doubt, Error, Gate, Health, LogReader, Result, Start};
 
 /// What [`LogStore::open_as`] found.
@@ -66,6 +67,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
     ///
     /// `members` is that cluster's first membership, with `id` as its only voter. It is appended
     /// behind all that the log and `machine` hold. Pass the store and that machine to `Raft::new`.
+    /// [`Gate::run`] then stops the member as replaced, if an old member answers from another new cluster.
     pub async fn accept_loss(
         id: C::NodeId,
         disk: Arc<dyn Disk>,
@@ -90,6 +92,10 @@ impl<C: RaftTypeConfig> LogStore<C> {
             store.truncate_after(Some(applied.clone())).await?;
             store.purge(applied).await?;
         }
+
+        let old_leader = store.record.vote.as_ref().map(|it| it.leader_id().clone());
+        let succession = Succession::read(&mut store, machine, old_leader).await;
+        store.gate.succeed(succession);
 
         // The member is in doubt until it has the new membership, in case it crashes before that.
         let first = LogIdOf::<C>::new(leader.to_committed(), store.log.view().last().index.0);
@@ -121,10 +127,10 @@ impl<C: RaftTypeConfig> LogStore<C> {
         config: Config,
         start: Start,
     ) -> Result<Opened<C>> {
-        let dir = config.dir.clone();
+        let (dir, runtime_dir) = (config.dir.clone(), config.runtime_dir.clone());
         let has_run = id.as_ref().map(|id| Sign::has_run(disk.clone(), &config, id));
-        let unconfirmed = Sign::unconfirmed(disk.clone(), &config);
-        let found = start.examine(disk, config)?;
+        let found = start.examine(disk.clone(), config)?;
+        let unconfirmed = Sign::unconfirmed(disk, &runtime_dir, found.log_id().unwrap_or_default());
         if let Some(has_run) = has_run.as_ref().filter(|it| found.fresh && it.is_there()) {
             return Err(Error::HasRun { sign: has_run.path.clone() });
         }
@@ -153,6 +159,10 @@ impl<C: RaftTypeConfig> LogStore<C> {
         } else if !found.is_vouched_for || start == Start::Moved {
             unconfirmed.leave()?;
         }
+        // A runtime directory that vouches for the copy is the original's too, and will refuse that.
+        if start == Start::Moved && !found.is_vouched_for {
+            record.move_term = moves::announcing_term(record.term()).unwrap_or(0);
+        }
         let verdict = found.verdict.clone();
         let log = MemberLog::accept(found, record.encode().map_err(|_| undecodable())?, || {})?;
         // A member that cannot leave this sign is no worse off than after a reboot, so it starts anyway.
@@ -164,6 +174,8 @@ impl<C: RaftTypeConfig> LogStore<C> {
         let durable = record.purged.clone();
         let reached = durable.clone();
         let gate = Gate::new(
+            start,
+            record.move_term,
             unconfirmed,
             Stored { reached, durable, durable_vote: vote.clone(), vote },
             over.clone(),
@@ -230,6 +242,9 @@ impl<C: RaftTypeConfig> LogStore<C> {
     }
 
     async fn write_vote(&mut self, vote: VoteOf<C>) -> io::Result<()> {
+        if self.gate.is_open() {
+            self.record.move_term = 0;
+        }
         self.record.vote = Some(vote.clone());
         let leader = vote.leader_id().clone();
         *self.reader.vote.lock() = Some(vote);

@@ -8,18 +8,35 @@ use openraft::membership::RaftMembership;
 use openraft::type_config::alias::{LogIdOf, StoredMembershipOf};
 use openraft::vote::RaftLeaderId;
 use serde::{Deserialize, Serialize};
+use tidemark_log_member::moves;
+
+use crate::record::term_of_leader;
 
 /// How far along a member is. The host carries it from one [`Gate`](crate::Gate) to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Testimony<C: RaftTypeConfig> {
     pub(crate) vote: Option<C::LeaderId>,
+    pub(crate) durable_term: u64,
     pub(crate) reached: Option<LogIdOf<C>>,
+    pub(crate) committed: Option<LogIdOf<C>>,
+    pub(crate) is_in_doubt: bool,
     pub(crate) members: StoredMembershipOf<C>,
 }
 
-/// The first testimony of each member since this process started, including its own.
-pub(crate) struct Testimonies<C: RaftTypeConfig>(pub BTreeMap<C::NodeId, Testimony<C>>);
+impl<C: RaftTypeConfig> Testimony<C> {
+    pub(crate) fn term(&self) -> u64 {
+        term_of_leader::<C>(self.vote.as_ref())
+    }
+}
+
+/// What the members have said since this process started, including this one.
+pub(crate) struct Testimonies<C: RaftTypeConfig> {
+    /// Each member's first testimony that counts, or else its latest.
+    by_id: BTreeMap<C::NodeId, Testimony<C>>,
+    /// A voter's testimony counts only from this term on.
+    pub term_min: u64,
+}
 
 /// No acknowledgement or vote that this member has forgotten, and that can still count, lies beyond this.
 pub(crate) struct Bound<C: RaftTypeConfig> {
@@ -29,8 +46,46 @@ pub(crate) struct Bound<C: RaftTypeConfig> {
 }
 
 impl<C: RaftTypeConfig> Testimonies<C> {
+    pub fn new(term_min: u64) -> Self {
+        Self { by_id: BTreeMap::new(), term_min }
+    }
+
+    pub fn add(&mut self, id: C::NodeId, testimony: Testimony<C>) {
+        if !self.has_heard(&id) {
+            self.by_id.insert(id, testimony);
+        }
+    }
+
+    /// A learner cannot raise its term by itself, and neither can a member in doubt.
+    fn has_heard(&self, id: &C::NodeId) -> bool {
+        self.by_id.get(id).is_some_and(|it| {
+            it.durable_term >= self.term_min || it.is_in_doubt || !self.voters().contains(id)
+        })
+    }
+
+    /// Makes the voters leave the term of a leader that is no voter, and so is not asked.
+    ///
+    /// A removes itself, and B acknowledges its entry 10. B boots on a snapshot from before that, and no voter has the
+    /// entry. If C took it afterwards, A would commit it on B's forgotten word.
+    pub fn outlast_leaving_leaders(&mut self) {
+        let voters = self.voters();
+        for testimony in voters.iter().filter_map(|id| self.by_id.get(id)) {
+            if testimony.vote.as_ref().is_some_and(|it| !voters.contains(it.node_id())) {
+                self.term_min = self.term_min.max(testimony.term().saturating_add(1));
+            }
+        }
+    }
+
+    /// Whether a majority shows that no copy of this directory, which has reached `own_term`, was ever confirmed.
+    pub fn rule_out_a_move(&self, own_term: u64) -> bool {
+        let newest = self.newest();
+        let is_majority = newest.membership().read_quorum_set().is_quorum(self.by_id.keys());
+        (is_majority || newest.log_id().is_none())
+            && !self.by_id.values().any(|it| moves::may_have_missed_one(own_term, it.term()))
+    }
+
     fn newest(&self) -> &StoredMembershipOf<C> {
-        let all = self.0.values().map(|it| &it.members);
+        let all = self.by_id.values().map(|it| &it.members);
         all.max_by_key(|it| it.log_id()).expect("a member hears itself first")
     }
 
@@ -49,7 +104,7 @@ impl<C: RaftTypeConfig> Testimonies<C> {
             ids.extend(newest.node_ids());
         }
         ids.extend(caller);
-        ids.retain(|id| !self.0.contains_key(id));
+        ids.retain(|id| !self.has_heard(id));
         ids.into_iter()
             .map(|id| (id.clone(), newest.get_node(&id).map(|it| it.node.clone())))
             .collect()
@@ -61,10 +116,13 @@ impl<C: RaftTypeConfig> Testimonies<C> {
     /// elect a leader without that entry. A disk that knows no membership cannot tell whom it lacks.
     ///
     /// Only the voters' logs count. A learner may have entries that never committed, and it could not be elected.
+    /// But what anybody knows to be committed counts, even if every voter has forgotten it.
     pub fn bound_by_all(&self) -> Option<Bound<C>> {
         (self.newest().log_id().is_some() && self.unheard(None).is_empty()).then(|| Bound {
-            reached: self.voters().iter().filter_map(|id| self.0[id].reached.clone()).max(),
-            votes: self.0.values().filter_map(|it| it.vote.clone()).collect(),
+            reached: (self.voters().iter().filter_map(|id| self.by_id[id].reached.clone()))
+                .chain(self.by_id.values().filter_map(|it| it.committed.clone()))
+                .max(),
+            votes: self.by_id.values().filter_map(|it| it.vote.clone()).collect(),
         })
     }
 
@@ -75,7 +133,8 @@ impl<C: RaftTypeConfig> Testimonies<C> {
         leader: &C::LeaderId,
         commit: Option<&LogIdOf<C>>,
     ) -> Option<Bound<C>> {
-        let testimony = self.0.get(leader.node_id())?;
+        let testimony =
+            self.by_id.get(leader.node_id()).filter(|it| it.durable_term >= self.term_min)?;
         let is_new =
             commit?.leader_id == leader.to_committed() && commit > testimony.reached.as_ref();
         is_new.then(|| Bound { reached: commit.cloned(), votes: vec![leader.clone()] })

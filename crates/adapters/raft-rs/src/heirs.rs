@@ -3,6 +3,7 @@
 
 use raft::Raft;
 use raft::eraftpb::Message;
+use tidemark_log_member::moves;
 
 use crate::members::Members;
 use crate::{Store, tally};
@@ -15,7 +16,10 @@ pub(crate) const QUESTION: &[u8] = b"tidemark: to an heir";
 /// But A leads B, and makes itself a learner. It may keep entries that never committed, which must not hold B up.
 pub(crate) fn question(raft: &Raft<Store>, to: u64) -> Message {
     let last_not_led = raft.term - u64::from(raft.vote == raft.id);
-    let reject_hint = if Members::of(raft).voters().contains(&to) { 0 } else { last_not_led };
+    // A move skips terms that this member may have led.
+    let any_entry_counts =
+        moves::is_announcing(raft.term) || Members::of(raft).voters().contains(&to);
+    let reject_hint = if any_entry_counts { 0 } else { last_not_led };
     Message { context: QUESTION.into(), reject_hint, ..tally::request(raft, to) }
 }
 

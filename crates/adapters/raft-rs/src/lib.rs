@@ -27,7 +27,8 @@
 //!
 //! A disk that was rolled back then looks like an honest one. So a member that is new or has rebooted
 //! [is unconfirmed](Node::is_confirmed) until it has caught up, and a majority that needs it needs one
-//! voter more. If that voter is gone for good, see [`Settings::vouch_for_disk`].
+//! voter more. That includes a cluster's first election, and the one after a [`Start::Moved`]. If that voter is
+//! gone for good, see [`Settings::vouch_for_disk`].
 //!
 //! # Limits
 //!

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType, Snapshot};
 use raft::{RawNode, ReadState, Ready, StateRole};
 use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
-use tidemark_log_member::generation;
+use tidemark_log_member::{generation, moves};
 
 use crate::announcement::Announcement;
 use crate::members::Members;
@@ -140,7 +140,7 @@ impl Node {
         (position(log.last_term(), log.last_index()) < floor).then_some(floor)
     }
 
-    /// Whether this member has caught up with a leader since it was new or its machine rebooted. Until
+    /// Whether this member has caught up with a leader since it was new, rebooted or learnt of a move. Until
     /// then, a majority that needs it needs one voter more: three of three, or four of five.
     pub fn is_confirmed(&self) -> bool {
         self.store().record.standing == Standing::Confirmed
@@ -191,6 +191,11 @@ impl Node {
         if self.is_replaced {
             return Ok(());
         }
+        if self.shows_move(&message) {
+            // It is saved together with the new term.
+            self.raw.mut_store().record.standing = Standing::Unconfirmed;
+            self.confirmed_at = None;
+        }
         let own_tag = if self.is_confirmed() { 0 } else { self.tag };
         let mut outcome = Ok(());
         for admitted in self.gate.admit(&mut self.raw.raft, own_tag, message) {
@@ -199,6 +204,16 @@ impl Node {
         self.gate.follow(&self.raw.raft);
         crate::heirs::concede(&mut self.raw.raft);
         outcome
+    }
+
+    /// Whether this message raises the term past a [move](moves), which may have been this member's own.
+    fn shows_move(&self, message: &Message) -> bool {
+        let is_only_proposed = match message.get_msg_type() {
+            MessageType::MsgRequestPreVote => true,
+            MessageType::MsgRequestPreVoteResponse => !message.reject,
+            _ => false,
+        };
+        !is_only_proposed && moves::may_have_missed_one(self.raft.term, message.term)
     }
 
     fn step_admitted(&mut self, mut message: Message) -> raft::Result<()> {

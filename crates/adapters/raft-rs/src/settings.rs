@@ -61,7 +61,7 @@ impl Settings {
     // Off by default, because a wrong word loses committed entries. It lets a bare majority serve after
     // a reboot. See journal/decisions/240-unconfirmed-members-under-raft-rs.md.
     /// For one start that an operator orders: this disk was not rolled back, restored or emptied, so
-    /// the member [is confirmed](crate::Node::is_confirmed) at once.
+    /// the member [is confirmed](crate::Node::is_confirmed) at once. If it has moved, its original must never start.
     pub fn vouch_for_disk(mut self) -> Self {
         self.is_disk_vouched_for = true;
         self

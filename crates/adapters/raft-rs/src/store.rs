@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use raft::eraftpb::{self, ConfChangeV2, ConfState, EntryType, Snapshot, SnapshotMetadata};
 use raft::{GetEntriesContext, RaftState, Ready, StorageError};
 use tidemark_log::{Config, Disk, Index, Position, Stats, Term, Ticket, Verdict};
-use tidemark_log_member::{MemberLog, generation};
+use tidemark_log_member::{MemberLog, generation, moves};
 
 use crate::announcement::Succession;
 use crate::record::{Record, Standing};
@@ -131,6 +131,14 @@ impl Store {
         // The host may have got its state from elsewhere, with a term that the log has not seen.
         if record.hard_state.term < origin.term {
             record.hard_state.term = origin.term;
+            record.hard_state.vote = raft::INVALID_ID;
+        }
+        // A runtime directory that vouches for the copy is the original's too, and will refuse that.
+        if start == Start::Moved
+            && !(found.is_vouched_for || settings.is_disk_vouched_for)
+            && let Some(term) = moves::announcing_term(record.hard_state.term)
+        {
+            record.hard_state.term = term;
             record.hard_state.vote = raft::INVALID_ID;
         }
         // What was applied is committed. A log that lacks it starts again after it.

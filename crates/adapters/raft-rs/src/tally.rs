@@ -55,6 +55,9 @@ impl Tally {
 }
 
 /// Those of the `votes` that count, if they win the election.
+///
+/// The first election is no exception. A and B commit entry 10 before C has started, and B is emptied. B and C then
+/// look like two founders, and would elect a leader without that entry.
 fn deciding_votes(
     raft: &Raft<Store>,
     own_tag: i64,
@@ -63,10 +66,7 @@ fn deciding_votes(
     let tags = || votes.values().map(|it| (it.from, it.priority)).chain([(raft.id, own_tag)]);
     let (members, all) = (Members::of(raft), tags().map(|(id, _)| id).collect::<BTreeSet<_>>());
     let confirmed: BTreeSet<u64> = tags().filter(|(_, tag)| *tag == 0).map(|(id, _)| id).collect();
-    // A founder cannot wait for more than a majority, since the others may never have started.
-    let is_founding = raft.raft_log.last_index() == 0;
-    let all_count =
-        is_founding || all.difference(&confirmed).all(|id| members.is_enough(&all, *id));
+    let all_count = all.difference(&confirmed).all(|id| members.is_enough(&all, *id));
     let counted = if all_count { all } else { confirmed };
     let has_won = members.is_majority(&counted) && counted.contains(&raft.id);
     votes.values().filter(|it| has_won && counted.contains(&it.from)).cloned().collect()

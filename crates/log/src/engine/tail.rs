@@ -48,6 +48,12 @@ impl Tail {
         self.file_len - self.offset()
     }
 
+    /// An empty segment is stretched to take a record of any length. If it were left behind instead, the list would
+    /// name a sealed segment without entries, and no open could read that list.
+    pub fn can_take(&self, record_len: u64) -> bool {
+        record_len <= self.room() || self.offset() == head::LEN
+    }
+
     /// Whether the next write would go to blocks that were never written.
     pub fn is_in_unwritten_blocks(&self) -> bool {
         self.offset() >= self.open.prepared
@@ -57,9 +63,10 @@ impl Tail {
         self.filled - self.written
     }
 
-    /// Adds an entry for which there is room.
+    /// Adds an entry that it [can take](Self::can_take).
     pub fn push(&mut self, entry: &Entry) {
         let end = self.filled + record::len(entry);
+        self.file_len = self.file_len.max((self.start + end as u64).next_multiple_of(BLOCK));
         if end > self.buffer.len() {
             let mut larger = AlignedBuf::zeroed(end.next_power_of_two().max(BLOCK as usize));
             larger[..self.filled].copy_from_slice(&self.buffer[..self.filled]);

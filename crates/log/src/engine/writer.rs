@@ -182,7 +182,7 @@ impl Writer {
 
     fn append(&mut self, engine: &Engine, entry: &Entry) -> Result<()> {
         let len = record::len(entry) as u64;
-        if self.tail.as_ref().is_none_or(|tail| tail.room() < len) {
+        if self.tail.as_ref().is_none_or(|tail| !tail.can_take(len)) {
             self.roll(engine, entry.index)?;
         }
         let tail = self.tail.as_mut().expect("rolled");

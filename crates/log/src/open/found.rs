@@ -290,6 +290,11 @@ impl Found {
         true
     }
 
+    /// Identifies the log and its copies, wherever they lie. A fresh log has no id yet.
+    pub fn log_id(&self) -> Option<u64> {
+        self.plan.record.as_ref().map(|record| record.log_id)
+    }
+
     /// Makes this a log of its own once it is accepted. It then shares no file in the runtime
     /// directory with the log that it was copied from.
     #[must_use]

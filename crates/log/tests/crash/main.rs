@@ -29,19 +29,27 @@ fn on_every_core(work: impl Fn() + Sync) {
 
 #[test]
 fn every_promise_survives_a_crash_at_every_file_operation() {
-    check_crashes(|_| {});
+    check_crashes(300_000, |_| {});
 }
 
 #[test]
 fn every_promise_survives_those_crashes_with_the_servers_settings() {
-    check_crashes(|config| {
+    check_crashes(300_000, |config| {
         config.truncations_may_overtake = true;
         config.copies_ack_mark = false;
     });
 }
 
-fn check_crashes(configure: fn(&mut Config)) {
-    let (wanted, first) = (setting("CRASH_POINTS", 300_000), setting("CRASH_SEED", 0));
+#[test]
+fn every_promise_survives_those_crashes_with_entries_that_stretch_their_segments() {
+    check_crashes(30_000, |config| {
+        config.stretches_segments = true;
+        config.segment_size = 4096;
+    });
+}
+
+fn check_crashes(count: u64, configure: fn(&mut Config)) {
+    let (wanted, first) = (setting("CRASH_POINTS", count), setting("CRASH_SEED", 0));
     let (seeds, points) = (AtomicU64::new(first), AtomicU64::new(0));
     on_every_core(|| {
         while points.load(Relaxed) < wanted {

@@ -146,9 +146,7 @@ async fn opening_to_accept_a_loss_names_the_call_for_that() {
     assert!(refusal.to_string().contains("LogStore::accept_loss"), "{refusal}");
 }
 
-/// This is an open bug, which KNOWN-ISSUES.md describes.
 #[tokio::test]
-#[should_panic(expected = "two clusters take writes")]
 async fn of_two_members_that_accept_a_loss_and_can_meet_at_most_one_takes_writes() {
     let (cluster, mut writers) = (Cluster::default(), 0);
     for id in [1, 2] {

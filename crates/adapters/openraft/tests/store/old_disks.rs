@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::entry::RaftEntry;
+use openraft::raft::AppendEntriesRequest;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
-use openraft::{BasicNode, LogId};
-use tidemark_log::FaultDisk;
+use openraft::{BasicNode, ChangeMembers, LogId, Vote};
+use tidemark_log::{Disk, FaultDisk};
 use tidemark_log_openraft::Start;
 use tokio::time::timeout;
 
@@ -108,4 +109,105 @@ async fn rebooted_members_do_not_wait_for_a_longer_log_that_is_in_doubt() {
         machines.start(id, Start::Restart).await;
     }
     timeout(Duration::from_secs(60), machines.cluster.add(0)).await.expect("nobody is elected");
+}
+
+#[tokio::test]
+async fn original_of_a_moved_member_elects_nobody_without_the_last_holder() {
+    let mut machines = Machines::found(3).await;
+    machines.cluster.stop(2).await.unwrap();
+    let original = machines.disks[&2].fork();
+    original.crash();
+    machines.disks[&2].power_loss();
+    let gate = machines.start(2, Start::Moved).await.gate;
+    while !gate.is_open() {
+        machines.cluster.add(0).await;
+    }
+    machines.cluster.stop(3).await.unwrap();
+    let sum = machines.cluster.add(7).await;
+    machines.power_off(&[1, 2]).await;
+    machines.disks.insert(2, original);
+
+    machines.start(2, Start::Restart).await;
+    machines.start(3, Start::Restart).await;
+    machines.assert_takes_no_write().await;
+    machines.start(1, Start::Restart).await;
+    assert_eq!(machines.cluster.add(0).await, sum);
+}
+
+#[tokio::test]
+async fn restarted_majority_serves_without_the_operator() {
+    let machines = Machines::found(3).await;
+    machines.power_off(&[3]).await;
+    for id in [1, 2] {
+        machines.cluster.stop(id).await.unwrap();
+        machines.disks[&id].crash();
+        machines.start(id, Start::Restart).await;
+    }
+    timeout(Duration::from_secs(60), machines.cluster.add(0)).await.expect("nobody is elected");
+}
+
+#[tokio::test]
+async fn rebooted_member_stays_unconfirmed_under_another_path() {
+    let machines = Machines::found(3).await;
+    machines.power_off(&[1, 2]).await;
+    drop(open_sound(&machines.disks[&2], Start::Restart));
+    let (disk, mut config) = (Arc::new(machines.disks[&2].clone()), config());
+    disk.rename(&std::mem::replace(&mut config.dir, "/other".into()), &config.dir).unwrap();
+    machines.cluster.start(2, (disk, config), Start::Restart).await.unwrap();
+    machines.assert_takes_no_write().await;
+}
+
+/// Member 9 has just removed itself, and may still count on what member 2 has forgotten.
+#[tokio::test]
+async fn rebooted_member_is_confirmed_only_once_a_leaving_leader_can_commit_nothing() {
+    let machines = Machines::found(3).await;
+    let (vote, mut members) = (Vote::new_committed(1000, 9), Vec::new());
+    for id in 1..=3 {
+        machines.cluster.stop(id).await.unwrap();
+        machines.disks[&id].crash();
+        open_sound(&machines.disks[&id], Start::Restart).save_vote(&vote).await.unwrap();
+    }
+    machines.disks[&2].power_loss();
+    for id in [1, 3, 2] {
+        members.push(machines.start(id, Start::Restart).await);
+    }
+    // Its heartbeats keep the others from campaigning.
+    for _ in 0..50 {
+        let is_open = members[2].gate.is_open();
+        for member in &members[..2] {
+            let request = AppendEntriesRequest {
+                vote,
+                prev_log_id: None,
+                entries: vec![],
+                leader_commit: None,
+            };
+            let is_followed = member.raft.append_entries(request).await.unwrap().is_ok();
+            assert!(!(is_open && is_followed), "the gate has opened beside that leader");
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    while !members[2].gate.is_open() {
+        machines.cluster.add(0).await;
+    }
+}
+
+#[tokio::test]
+async fn old_sole_voter_waits_while_its_learner_knows_of_a_later_commit() {
+    let mut machines = Machines::found(1).await;
+    machines.disks.insert(2, new_disk(2));
+    let learner = machines.start(2, Start::New).await.raft;
+    machines.cluster.change(ChangeMembers::AddNodes([(2, BasicNode::default())].into())).await;
+    let old = machines.disks[&1].fork();
+    let sale = machines.cluster.leader().await.client_write(7).await.unwrap().log_id;
+    learner.wait(None).applied_index_at_least(Some(sale.index), "the sale").await.unwrap();
+    machines.power_off(&[1]).await;
+    old.power_loss();
+    let latest = machines.disks.insert(1, old).unwrap();
+    machines.start(1, Start::Restart).await;
+    machines.assert_takes_no_write().await;
+
+    machines.power_off(&[1]).await;
+    machines.disks.insert(1, latest);
+    machines.start(1, Start::Restart).await;
+    assert_eq!(machines.cluster.add(0).await, 7);
 }

@@ -118,3 +118,18 @@ fn a_refused_vote_does_not_load_the_whole_log_at_once() {
     assert!(node.poll().is_ok(), "it read more than {} pieces of the log", last / 2);
     assert_eq!(node.raft.raft_log.committed, last);
 }
+
+#[test]
+fn members_take_an_entry_that_is_larger_than_their_segments() {
+    let mut cluster = crate::cluster::Cluster::new(1);
+    cluster.elect(0);
+    for len in [10, 100_000, 16 << 10, 10, 40_000] {
+        cluster.write(0, &vec![7; len]);
+    }
+    (0..3).for_each(|member| {
+        cluster.restart(member, Start::Restart, tidemark_log::FaultDisk::power_loss);
+    });
+    cluster.wait().unwrap();
+    cluster.assert_nothing_is_lost();
+    assert_eq!(cluster.members[2].state.len(), 156_404);
+}

@@ -80,18 +80,22 @@ fn member_applies_no_replaced_entry_that_a_rollback_brought_back() {
 
 #[test]
 fn bare_majority_founds_a_cluster_and_serves_after_a_reboot_once_it_is_vouched_for() {
+    let vouch_after_waiting = |cluster: &mut Cluster| {
+        assert_eq!(cluster.wait(), None);
+        for (number, member) in cluster.members[..2].iter_mut().enumerate() {
+            member.disk = member.disk.fork();
+            member.disk.crash();
+            member.node =
+                try_open(&member.disk, settings(number).vouch_for_disk(), Start::Restart).unwrap();
+        }
+    };
     let mut cluster = Cluster::new(1);
     cluster.members[2].cut_off = true;
+    vouch_after_waiting(&mut cluster);
     cluster.elect(0);
     cluster.write(0, b"sold");
     (0..2).for_each(|member| cluster.restart(member, Start::Restart, FaultDisk::power_loss));
-    assert_eq!(cluster.wait(), None);
-    for (number, member) in cluster.members[..2].iter_mut().enumerate() {
-        member.disk = member.disk.fork();
-        member.disk.crash();
-        member.node =
-            try_open(&member.disk, settings(number).vouch_for_disk(), Start::Restart).unwrap();
-    }
+    vouch_after_waiting(&mut cluster);
     cluster.wait().unwrap();
     assert_eq!(cluster.members[1].state, b"sold");
 }
@@ -246,4 +250,72 @@ fn recount_takes_no_answer_from_a_later_start() {
     cluster.run_until_idle();
     assert_eq!(cluster.node(1).raft.vote, 1);
     assert_eq!(cluster.node(0).raft.state, StateRole::Candidate);
+}
+
+#[test]
+fn original_of_a_moved_member_elects_no_leader_without_what_its_copy_acknowledged() {
+    let (mut cluster, original) = running();
+    cluster.restart(1, Start::Moved, FaultDisk::power_loss);
+    let leader = cluster.wait().unwrap();
+    cluster.node(leader).raw_mut().transfer_leader(1);
+    assert_eq!(cluster.wait(), Some(0));
+    reach_only(&mut cluster, &[0, 1]);
+    cluster.write(0, b"sold");
+    reach_only(&mut cluster, &[1, 2]);
+    cluster.members[1].disk = original;
+    for _ in 0..2 {
+        (1..3).for_each(|member| cluster.restart(member, Start::Restart, |_| {}));
+        assert_eq!(cluster.wait(), None);
+    }
+    assert_heals(&mut cluster);
+}
+
+#[test]
+fn old_copy_of_a_sole_voter_that_starts_as_moved_waits_for_what_its_learner_has() {
+    let (mut cluster, _) = running();
+    cluster.change_members(0, RemoveNode, 2);
+    cluster.members.pop();
+    cluster.change_members(0, AddLearnerNode, 1);
+    let copy = cluster.members[0].disk.fork();
+    cluster.write(0, b"sold");
+    cluster.restart(1, Start::Restart, |_| {});
+    cluster.members[0].disk = copy;
+    cluster.restart(0, Start::Moved, FaultDisk::power_loss);
+    assert_eq!(cluster.wait(), None);
+}
+
+#[test]
+fn emptied_member_elects_nobody_with_a_founder_that_has_no_entry() {
+    let mut cluster = Cluster::new(1);
+    cluster.node(0).campaign().unwrap();
+    while cluster.node(0).raft.state != StateRole::Leader {
+        one_hop(&mut cluster);
+    }
+    reach_only(&mut cluster, &[0, 1]);
+    cluster.write(0, b"sold");
+    assert_eq!(cluster.members[0].state, b"sold");
+    reach_only(&mut cluster, &[1, 2]);
+    cluster.restart(1, Start::New, |disk| disk.remove_all("/log".as_ref()).unwrap());
+    assert_eq!(cluster.wait(), None);
+    assert_heals(&mut cluster);
+}
+
+/// This is an open bug, which KNOWN-ISSUES.md describes.
+#[test]
+#[should_panic(expected = "the abandoned copy has helped to elect a leader")]
+fn copy_elects_nobody_after_its_move_was_undone() {
+    let (mut cluster, original) = running();
+    cluster.restart(1, Start::Moved, FaultDisk::power_loss);
+    cluster.wait().unwrap();
+    let copy = std::mem::replace(&mut cluster.members[1].disk, original).fork();
+    cluster.restart(1, Start::Restart, |_| {});
+    cluster.wait().unwrap();
+    reach_only(&mut cluster, &[0, 1]);
+    let leader = cluster.wait().unwrap();
+    cluster.write(leader, b"sold");
+    reach_only(&mut cluster, &[1, 2]);
+    cluster.members[1].disk = copy;
+    (1..3).for_each(|member| cluster.restart(member, Start::Restart, |_| {}));
+    cluster.forget_history();
+    assert!(cluster.wait().is_none(), "the abandoned copy has helped to elect a leader");
 }

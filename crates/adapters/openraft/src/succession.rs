@@ -1,0 +1,50 @@
+//! Lets a member that has accepted a loss find out that another has done so before it.
+//!
+//! A and B both accept a loss. Each has removed the other, so openraft would never connect them, and both would sell
+//! the same slot.
+
+use std::collections::BTreeMap;
+
+use openraft::membership::RaftMembership;
+use openraft::storage::{RaftLogStorage, RaftStateMachine};
+use openraft::vote::RaftLeaderId;
+use openraft::{RaftTypeConfig, StorageHelper};
+use tidemark_log_member::generation;
+
+use crate::record::term_of_leader;
+use crate::testimony::Testimony;
+
+/// What a member knew of its old cluster when it accepted a loss.
+#[derive(Clone)]
+pub(crate) struct Succession<C: RaftTypeConfig> {
+    old_term: u64,
+    pub old_members: BTreeMap<C::NodeId, Option<C::Node>>,
+}
+
+impl<C: RaftTypeConfig> Succession<C> {
+    /// A membership that cannot be read must not prevent a recovery, so `old_leader` may be the only member known.
+    pub async fn read(
+        store: &mut impl RaftLogStorage<C>,
+        machine: &mut impl RaftStateMachine<C>,
+        old_leader: Option<C::LeaderId>,
+    ) -> Self {
+        let mut old_members: BTreeMap<_, _> =
+            old_leader.iter().map(|it| (it.node_id().clone(), None)).collect();
+        let state = StorageHelper::new(store, machine).get_membership().await.ok();
+        // A machine in memory may not have loaded its snapshot yet.
+        let snapshot = machine.get_current_snapshot().await.ok().flatten();
+        let known = state.iter().map(|it| &**it.effective());
+        let known = known.chain(snapshot.iter().map(|it| &it.meta.last_membership));
+        if let Some(newest) = known.max_by_key(|it| it.log_id()) {
+            let members = newest.membership();
+            let node = |id: &C::NodeId| members.get_node(id).map(|it| it.node.clone());
+            old_members.extend(members.node_ids().map(|id| (id.clone(), node(&id))));
+        }
+        Self { old_term: term_of_leader::<C>(old_leader.as_ref()), old_members }
+    }
+
+    /// Whether this old member has left the old cluster for another than the one that has reached `own_term`.
+    pub fn is_rival(&self, own_term: u64, testimony: &Testimony<C>) -> bool {
+        generation::is_later(testimony.term(), self.old_term) && testimony.term() != own_term
+    }
+}

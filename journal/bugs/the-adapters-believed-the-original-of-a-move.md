@@ -1,0 +1,16 @@
+# The adapters believed the original of a moved member
+
+**Found by** a tester of the library (`openraft-back-on-the-old-host`, `raft-rs-back-on-the-old-host`).
+
+**How it showed** B ran as `Moved` on another machine, and sold a slot with A. Its original was started again, and sold that slot with C.
+
+**Cause** The first machine's runtime directory still vouched for the original, and no other member knew of the move.
+
+**Fix** [A move raises the term to a round number](../decisions/300-a-move-raises-the-term.md), and whoever has missed it counts as rebooted.
+
+**Tests** `original_of_a_moved_member_elects_no_leader_without_what_its_copy_acknowledged` and `original_of_a_moved_member_elects_nobody_without_the_last_holder`.
+
+**Cost** An election for each move.
+
+**Still open** A sole voter's original hears nobody, just as if it had never moved. A member without a term does not know its generation, and an openraft member in doubt may save no vote, so neither announces its move.
+An original that returns by `Restart` announces nothing, so the abandoned copy is then believed (`copy_elects_nobody_after_its_move_was_undone`). The original cannot tell whose move it has missed. If it announced one, so would all others, without end.
