@@ -1,4 +1,4 @@
-"""Members of the raft-rs adapter that have applied different entries, although none has accepted a loss."""
+"""Members of the raft-rs adapter that apply different entries at one index."""
 
 from cases import case
 from rig import Rig, control, require
@@ -32,3 +32,21 @@ def two_histories(rig: Rig) -> str:
     network.tick(30)
     require("error" in holder.said or "slot-7=alice" in holder.state().values(), f"the last holder goes on with {holder.state()}")
     return "the sale is not overwritten"
+
+
+@case("raft-rs-two-accepted-losses-apart")
+def two_accepted_losses_apart(rig: Rig) -> str:
+    """A and B both start with `AcceptLoss`, and cannot reach each other (disarmed: they can). Only one may sell the slot."""
+    network = Network(rig)
+    members = a, b, _ = network.found()
+    for member in members:
+        member.stop()
+    network.cut_off = {b.id} if rig.armed else set()
+    for member in a, b:
+        member.start("accept-loss")
+    network.tick(60)
+    a.do("propose", "slot-7=alice")
+    b.do("propose", "slot-7=bob")
+    network.tick(60)
+    require(not (a.state() and b.state()), f"A applied {a.state()}, and B applied {b.state()}")
+    return "one cluster takes writes"
