@@ -355,7 +355,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Four buffers have no bound in bytes | Open, no test | [They are listed](bugs/full-buffers-added-up-to-more-than-the-limit.md) |
 | An alarmed follower passes a `LeaseRevoke` on unchecked | Fixed | [It was real](bugs/a-revocation-deleted-a-row-that-differed.md) |
 | `Observe` and long ranges may mishandle a history that is away | Refuted | *Tried here:* a past range of 40 MB got `UNAVAILABLE` when its holder was killed. By its code, `Observe` ends with that error |
-| Only the first of two holders records another history | Open | `second-holder-reports-too-small-a-loss`. [The second records nothing](bugs/a-seed-hid-another-history.md) |
+| Only the first of two holders records another history | Fixed | `second-holder-reports-too-small-a-loss`. [The second records nothing](bugs/a-seed-hid-another-history.md) |
 | A node said that its directory was in use | Not tried | It was seen only under injected errors |
 | A raw local backup ran at 650 KiB/s | Not tried | [It syncs each file in turn](runs/second-look-at-the-stores-tests.md), which could explain that |
 | Returned batches are queued in reverse | Deliberate | Concurrent writes have no promised order, and only those in the window can overtake |

@@ -13,5 +13,10 @@
 **Cost.** Such a recovery renumbers every write, also if the old copy had only caught up with the same history.
 
 **The other side.** A later tester recovered from a rolled-back disk instead, whose seed reported too little (`outdated-seed-reports-too-small-a-loss`). A disk that is exposed, and has committed since its rollback, now saves the same record.
-The test above checks all three disks, and was extended with the fix. A second holder that returns only after the old copies have given up their ids still records nothing.
+The test above checks all three disks, and was extended with the fix.
+
+**The second holder.** One that returned only after the old copies had given up their ids recorded nothing.
 A reviewer of the documents showed that in `second-holder-reports-too-small-a-loss`, where all 20 later sales lay outside `possible_loss`.
+Now a disk without a seat sends its record of terms in each status, and a node without a leader compares that with its own. That needs no new field, which version 0.1 could not read.
+The test is `a_witness_that_returns_after_another_makes_a_seed_that_reports_it_too`, with the mutant `IgnoreRecordOfUnseated`. The rule only widens a report, so the model is unchanged.
+The record shows no fork within one leader's term, which needs a machine that was restored with its memory.

@@ -299,6 +299,9 @@ impl Replica {
 
     fn learn_from_member(&mut self, status: &PeerStatus, echoes_this_process: bool) {
         let disk = status.stamp.disk;
+        if self.cx.leader().is_none() && history_exchange::shows_other_history(&self.cx, status) {
+            self.cx.note_other_history();
+        }
         if let Some(echo) = status.echo.filter(|_| echoes_this_process)
             && !rollback::exposes(&self.cx, status)
         {

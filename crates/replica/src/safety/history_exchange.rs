@@ -1,7 +1,8 @@
 //! Passes the [record of terms](crate::saved::history) between members.
 //!
 //! A node that has lost its log, or has crashed while it caught up, has a record that starts late. So
-//! each status says where its sender's record starts, and a member whose own starts earlier sends it.
+//! each status says where its sender's record starts, and a member whose own starts earlier sends it. A disk
+//! that has given up its id always does, so that the members can tell whether it has another history.
 
 use tidemark_log::Position;
 use tidemark_mutant::mutant;
@@ -16,11 +17,26 @@ pub(crate) fn news_for(cx: &Context, to: &Name) -> RecordNews {
     let (history, openings) = (&cx.identity.history, &cx.identity.openings);
     let theirs = cx.occupant(to).map(|it| &it.record).filter(|it| !it.is_full);
     let is_wanted = theirs.and_then(|it| it.start).is_some_and(|it| history.leads_up_to(it));
+    let is_unseated = cx.me().is_none() && !history.is_empty();
     RecordNews {
         start: history.start(),
         is_full: history.is_full(),
-        record: is_wanted.then(|| (history.clone(), openings.clone())),
+        record: (is_wanted || is_unseated).then(|| (history.clone(), openings.clone())),
     }
+}
+
+/// Whether a status has a record with other committed entries than this node's.
+///
+/// A, B and C are rolled back, and sell slots again. D returns and exposes them. E returns later, and sees only their new
+/// ids. If it did not compare the records, its seed would leave the second sales out of the loss that it reports.
+pub(crate) fn shows_other_history(cx: &Context, status: &PeerStatus) -> bool {
+    mutant!(IgnoreRecordOfUnseated => return false);
+    let (ours, Some((history, openings))) = (&cx.identity, &status.record.record) else {
+        return false;
+    };
+    let last_shared_term = ours.history.last_term().min(history.last_term());
+    ours.history.differs_from(history)
+        || last_shared_term.is_some_and(|term| ours.openings.differ_in(openings, term))
 }
 
 /// Completes this node's record from a member's status.

@@ -124,6 +124,12 @@ impl History {
         let end = self.0.iter().find(|end| end.index >= committed.index);
         is_known && end.is_some_and(|end| end.term != committed.term)
     }
+
+    /// Whether either record contradicts the end of the other.
+    pub fn differs_from(&self, other: &Self) -> bool {
+        let contradicts = |a: &Self, b: &Self| b.0.last().is_some_and(|end| a.contradicts(*end));
+        contradicts(self, other) || contradicts(other, self)
+    }
 }
 
 /// The hash of the entry that opened each of the latest terms, oldest first.

@@ -649,19 +649,22 @@ pub fn no_node_halts_although_the_end_of_the_term_before_is_left_only_there_too(
     });
 }
 
-/// Two of three are rolled back and adopted, and go on. Returns the latest first revision that a seed of any would report.
-fn first_lost_after_meeting_another_history(mutant: Option<Mutant>) -> Checked<Index> {
+/// A majority is rolled back and adopted, and goes on. The others return in turn. Returns the latest first revision that a seed of any would report.
+fn first_lost_after_meeting_another_history<const N: usize>(
+    mutant: Option<Mutant>,
+) -> Checked<Index> {
     let _activation = tidemark_mutant::activate(mutant);
-    let world = &mut World::new(Plan::plain(Strict, 3));
+    let world = &mut World::new(Plan::plain(Strict, N));
     world.clients.stop();
     world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
-    let [old @ .., witness] = world.come_to_rest::<3>()?;
-    world.back_up(&old)?;
+    let all = world.come_to_rest::<N>()?;
+    let (old, witnesses) = all.split_at(N / 2 + 1);
+    world.back_up(old)?;
     let snapshot = world.history.last_committed();
     world.write(old[0], 3)?;
     world.run_for(A_WHILE)?;
-    world.switch_off(&[witness])?;
-    world.roll_back_unspared(&old)?;
+    world.switch_off(witnesses)?;
+    world.roll_back_unspared(old)?;
     world.history.give_up_after(snapshot);
     old.iter().try_for_each(|&machine| adopt(world, machine))?;
     world.run_for(A_WHILE)?;
@@ -669,23 +672,35 @@ fn first_lost_after_meeting_another_history(mutant: Option<Mutant>) -> Checked<I
     for machine in &mut world.machines {
         machine.was_restored = true;
     }
-    world.restart(&[witness], Stop::PowerLoss, &[])?;
-    world.run_for(A_WHILE)?;
+    for &witness in witnesses {
+        world.restart(&[witness], Stop::PowerLoss, &[])?;
+        world.run_for(A_WHILE)?;
+    }
     let first_lost = |machine: usize| {
         let (identity, last) =
             (world.disks[machine].saved_identity().unwrap(), world.last(machine));
         assert_eq!(identity.halt, None);
         identity.first_uncertain(&tidemark_log::Terms::new(last), last, last)
     };
-    Ok(old.map(first_lost).into_iter().fold(first_lost(witness), Ord::max))
+    Ok(all.map(first_lost).into_iter().fold(Index(0), Ord::max))
 }
 
 #[test]
 pub fn a_witness_that_has_met_another_history_makes_a_seed_that_reports_it() {
-    assert_eq!(first_lost_after_meeting_another_history(None).unwrap(), Index(1));
+    assert_eq!(first_lost_after_meeting_another_history::<3>(None).unwrap(), Index(1));
     if tidemark_mutant::ENABLED {
         let mutant = Mutant::ForgetOtherHistory;
-        assert!(first_lost_after_meeting_another_history(Some(mutant)).unwrap() > Index(1));
+        assert!(first_lost_after_meeting_another_history::<3>(Some(mutant)).unwrap() > Index(1));
+        CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
+    }
+}
+
+#[test]
+pub fn a_witness_that_returns_after_another_makes_a_seed_that_reports_it_too() {
+    assert_eq!(first_lost_after_meeting_another_history::<5>(None).unwrap(), Index(1));
+    if tidemark_mutant::ENABLED {
+        let mutant = Mutant::IgnoreRecordOfUnseated;
+        assert!(first_lost_after_meeting_another_history::<5>(Some(mutant)).unwrap() > Index(1));
         CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
     }
 }

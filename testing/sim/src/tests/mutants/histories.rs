@@ -18,6 +18,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::NeverCompareEntries => restores::a_restored_leader_that_crashes_before_it_hears_anyone_keeps_no_fork,
         Mutant::GiveWayAtFork => restores::a_node_that_finds_a_fork_of_its_term_halts_and_keeps_its_entries,
         Mutant::HaltForStandIn => staging::a_leader_does_not_halt_for_a_fork_that_a_replacement_disk_has_brought_along,
+        Mutant::IgnoreRecordOfUnseated => old_disks::a_witness_that_returns_after_another_makes_a_seed_that_reports_it_too,
         Mutant::TrustForgottenTerms => old_disks::a_witness_halts_beyond_the_terms_that_the_leader_remembers,
         Mutant::ReplayUnconfirmed => old_disks::an_old_copy_that_catches_up_with_a_deposed_leader_shows_no_older_state,
         Mutant::ReplayInAnyTerm =>
