@@ -10,4 +10,6 @@
 
 **Test** The case, and the end-to-end test of missing spans, which now requires that error.
 
-**Cost** The other watchers of that stream end too. A tester showed that the Go client does not resume them: `missing-span-ends-a-clients-other-watches`. That regression stays, because a silent watch was worse than an error.
+**Cost** The other watchers of that stream end too. A tester showed that the Go client does not resume them: `missing-span-ends-a-clients-other-watches`.
+
+**Second fix** Go's client does notice a refused watcher. So it gets that form, by its user agent, and its other watchers go on. That case passes, and the end-to-end test has both forms.

@@ -979,3 +979,4 @@ Each planted bug was in a build that was never committed.
 | `soak/check.go` | It blamed "lease not found" on the one lease that a transaction names. A put with `ignore_lease` gets that error too, if its key's lease has ended. This was found by reading: the record of the false alarm is gone. | It draws no conclusion if such a put's key had another lease during the call, as for a call that names two. |
 | `overwritten-rows-leave-wrong-counts`, `a-wrong-leader-leaves-wrong-counts` | They accept an alarm, but their set-up required `upgrade finish` to succeed beside it. | It may be refused if rows differ. |
 | `full-btrfs` | Nothing installed `mkfs.btrfs`. | `run` does, and the case passes. |
+| The two tests `a_proxys_watch_*` of rights | Their client was no proxy, so they required a false "compacted" for a direct one, and a refusal from revision 1 that the proxy drops. | They send the proxy's user agent and probe, and require "compacted" from any start. A new test has the direct client. | Not yet checked by another. |

@@ -70,7 +70,7 @@ impl Client {
         Self { timeout, ..self.clone() }
     }
 
-    /// A handle on the same connection whose unary calls carry these keys and values as metadata.
+    /// A handle on the same connection whose calls carry these keys and values as metadata.
     #[must_use]
     pub fn with_metadata(&self, metadata: &'static [(&'static str, &'static str)]) -> Self {
         Self { metadata, ..self.clone() }
@@ -189,7 +189,7 @@ impl Client {
     async fn stream_once(&self, target: Target, frames: Bytes) -> Result<Answers, CallError> {
         let deadline = Instant::now() + self.timeout;
         let connection = self.node.connection(deadline).await?;
-        let answers = connection.stream(target, frames, self.timeout);
+        let answers = connection.stream(target, self.metadata, frames, self.timeout);
         timeout_at(deadline, answers).await.map_err(broken)?
     }
 

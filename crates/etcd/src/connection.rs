@@ -133,10 +133,7 @@ impl Connection {
         metadata: &[(&'static str, &'static str)],
         frame: Bytes,
     ) -> Result<Bytes, CallError> {
-        let mut head = self.head(path, token);
-        for (key, value) in metadata {
-            head.headers_mut().insert(*key, HeaderValue::from_static(value));
-        }
+        let head = self.head(path, token, metadata);
         let response = self.send(head, frame)?.await.map_err(|error| self.unanswered(&error))?;
         let answer = read_answer(response).await?;
         self.answers.fetch_add(1, Relaxed);
@@ -146,10 +143,11 @@ impl Connection {
     pub(crate) async fn stream(
         &self,
         (path, token): Target,
+        metadata: &[(&'static str, &'static str)],
         frame: Bytes,
         silence_max: Duration,
     ) -> Result<Answers, CallError> {
-        let response = self.send(self.head(path, token), frame)?.await;
+        let response = self.send(self.head(path, token, metadata), frame)?.await;
         let (head, body) = response.map_err(|error| self.unanswered(&error))?.into_parts();
         match Status::read_from(&head.headers) {
             Some(refusal) => Err(refusal.into()),
@@ -157,7 +155,12 @@ impl Connection {
         }
     }
 
-    fn head(&self, path: &'static str, token: Option<HeaderValue>) -> Request<()> {
+    fn head(
+        &self,
+        path: &'static str,
+        token: Option<HeaderValue>,
+        metadata: &[(&'static str, &'static str)],
+    ) -> Request<()> {
         let mut uri = http::uri::Parts::default();
         uri.scheme = Some(self.scheme.clone());
         uri.authority = Some(self.authority.clone());
@@ -170,6 +173,9 @@ impl Connection {
         headers.insert(TE, const { HeaderValue::from_static("trailers") });
         if let Some(token) = token {
             headers.insert(grpc::TOKEN_KEY, token);
+        }
+        for (key, value) in metadata {
+            head.headers_mut().insert(*key, HeaderValue::from_static(value));
         }
         head
     }

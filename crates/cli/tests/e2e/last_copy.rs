@@ -25,6 +25,7 @@ use crate::recover::number_after;
 use crate::repair::state_files;
 use crate::sales::{owner, sell, try_to_sell};
 use crate::tools::{contents, flip_a_bit};
+use crate::users::{like_go, next, watch};
 
 /// A stopped node whose log has been trimmed, so that some writes are in its state alone.
 async fn survivor() -> Cluster {
@@ -983,6 +984,10 @@ async fn nothing_is_read_or_sold_in_a_missing_span_until_the_operator_releases_i
         }
         let watched = client.watch(LOST, None).await.unwrap().message().await.unwrap_err();
         assert_says(&watched.to_string(), "a rescue could not read");
+        // Go's client notices a refused watcher, and would not resume the others of a stream that has ended.
+        let mut shared = watch(&like_go(node), &[LOST, "key/000001"], 0).await;
+        assert_says(&next(&mut shared).await.unwrap().cancel_reason, "a rescue could not read");
+        assert!(!next(&mut shared).await.unwrap().canceled);
         assert_eq!(client.get("key/000001", None).await.unwrap().count(), 1);
         assert_says(&node.status().await.warnings.concat(), "1 missing spans");
     }

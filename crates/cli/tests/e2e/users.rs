@@ -45,7 +45,7 @@ fn put(key: &str) -> pb::PutRequest {
     pb::PutRequest { key: key.to_owned().into(), ..pb::PutRequest::default() }
 }
 
-async fn watch(client: &Client, keys: &[&'static str], start_revision: i64) -> Answers {
+pub async fn watch(client: &Client, keys: &[&'static str], start_revision: i64) -> Answers {
     let create = |key: &&'static str| {
         let create =
             pb::WatchCreateRequest { key: (*key).into(), start_revision, ..Default::default() };
@@ -54,7 +54,7 @@ async fn watch(client: &Client, keys: &[&'static str], start_revision: i64) -> A
     client.stream_framed(method::WATCH, keys.iter().flat_map(create).collect()).await.unwrap()
 }
 
-async fn next(stream: &mut Answers) -> Result<pb::WatchResponse, CallError> {
+pub async fn next(stream: &mut Answers) -> Result<pb::WatchResponse, CallError> {
     stream.next().await.map(Option::unwrap)
 }
 
@@ -209,49 +209,91 @@ async fn a_watch_whose_token_has_ended_is_told_to_resume() {
     assert_says(&next(&mut stream).await.unwrap_err().to_string(), "log in again");
 }
 
+const GO: (&str, &str) = ("user-agent", "grpc-go/1.33.3");
+
+/// A client without a login that names Go's gRPC library.
+pub fn like_go(node: &Node) -> Client {
+    sales(node).with_login(None).with_metadata(&[GO])
+}
+
+/// Watches `fare` with the options of etcd's gRPC proxy.
+async fn watch_like_proxy(client: &Client, start_revision: i64) -> Answers {
+    let create = pb::WatchCreateRequest {
+        key: "fare".into(),
+        start_revision,
+        prev_kv: true,
+        progress_notify: true,
+        ..Default::default()
+    };
+    let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+    client.stream_framed(method::WATCH, grpc::encode(&request)).await.unwrap()
+}
+
+/// The watch with which the proxy notices the loss of the leader.
+async fn probe_like_proxy(client: &Client) {
+    next(&mut watch(&client.with_login(None), &["__lostleader"], i64::MAX - 2).await)
+        .await
+        .unwrap();
+}
+
+async fn assert_ends_as_compacted(mut stream: Answers, cause: &str) {
+    assert!(!next(&mut stream).await.unwrap().canceled);
+    let end = next(&mut stream).await.unwrap();
+    assert!(end.canceled && end.compact_revision > 0 && end.events.is_empty(), "{end:?}");
+    assert_says(&end.cancel_reason, cause);
+}
+
 #[tokio::test]
 async fn a_proxys_watch_whose_token_has_ended_gets_the_one_error_that_it_passes_on() {
     let cluster = with_users(1).await;
-    let client = sales(&cluster.nodes[0]);
-    let start_revision = client.put(&put("slot/1")).await.unwrap().header.unwrap().revision;
-    let create = json!({"create_request": {
-        "key": base64("slot/1"), "start_revision": start_revision, "prev_kv": true, "progress_notify": true
-    }});
-    let mut stream =
-        Curl::new(&cluster.nodes[0].client, "-H Authorization:ended").stream("watch", &create);
-    let [created, canceled] = [stream.next().await, stream.next().await].map(|it| it.to_string());
-    assert!(created.contains("created") && !created.contains("canceled"), "{created}");
-    assert!(canceled.contains("compact_revision") && !canceled.contains("events"), "{canceled}");
+    let client = sales(&cluster.nodes[0]).with_login(None).with_metadata(&[GO, ("token", "ended")]);
+    probe_like_proxy(&client).await;
+    assert_ends_as_compacted(watch_like_proxy(&client, 2).await, "invalid auth token").await;
 }
 
 #[tokio::test]
 async fn a_proxys_watch_that_loses_its_right_is_resumed_and_gets_the_error_that_it_passes_on() {
     let cluster = with_users(1).await;
-    let client = sales(&cluster.nodes[0]);
-    let watch_from = async |start_revision| {
-        let create = pb::WatchCreateRequest {
-            key: "fare".into(),
-            start_revision,
-            prev_kv: true,
-            progress_notify: true,
-            ..Default::default()
-        };
-        let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
-        client.stream_framed(method::WATCH, grpc::encode(&request)).await.unwrap()
-    };
-    let mut stream = watch_from(0).await;
+    let client = sales(&cluster.nodes[0]).with_metadata(&[GO]);
+    let mut stream = watch_like_proxy(&client, 0).await;
     let revision = next(&mut stream).await.unwrap().header.unwrap().revision;
     as_root(&cluster.nodes[0], "role revoke-permission seller fare").await;
     as_root(&cluster.nodes[0], "put fare 9").await;
     assert_says(&format!("{:?}", next(&mut stream).await.unwrap_err()), "Unavailable");
 
-    let mut resumed = watch_from(revision).await;
-    assert!(!next(&mut resumed).await.unwrap().canceled);
-    let end = next(&mut resumed).await.unwrap();
-    assert!(end.canceled && end.compact_revision > 0 && end.events.is_empty(), "{end:?}");
-    assert_says(&end.cancel_reason, DENIED);
-    let again = next(&mut watch_from(end.compact_revision).await).await.unwrap();
-    assert_says(&again.cancel_reason, DENIED);
+    probe_like_proxy(&client).await;
+    for start in [revision, 1, 0] {
+        assert_ends_as_compacted(watch_like_proxy(&client, start).await, DENIED).await;
+    }
+}
+
+#[tokio::test]
+async fn a_proxys_watch_on_a_removed_member_is_told_to_resume() {
+    let cluster = Cluster::start(3, "").await;
+    let node = &cluster.nodes[cluster.follower().await];
+    let mut stream = watch_like_proxy(&like_go(node), 0).await;
+    next(&mut stream).await.unwrap();
+    let remove = format!("member remove {:x}", node.status().await.member_id);
+    let leader = &cluster.nodes[cluster.leader().await].client;
+    eventually("a removal", async || etcdctl(leader, &remove).await).await;
+    let end = loop {
+        if let Err(why) = next(&mut stream).await {
+            break format!("{why:?}");
+        }
+    };
+    assert_says(&end, "Unavailable");
+}
+
+#[tokio::test]
+async fn a_direct_watch_with_the_proxys_options_is_told_that_it_lacks_the_right() {
+    let cluster = with_users(1).await;
+    as_root(&cluster.nodes[0], "role revoke-permission seller fare").await;
+    let client = sales(&cluster.nodes[0]);
+    for client in [client.with_metadata(&[GO]), client] {
+        let refusal = next(&mut watch_like_proxy(&client, 2).await).await.unwrap();
+        assert!(refusal.canceled && refusal.compact_revision == 0, "{refusal:?}");
+        assert_says(&refusal.cancel_reason, DENIED);
+    }
 }
 
 #[tokio::test]

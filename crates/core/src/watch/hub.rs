@@ -307,13 +307,6 @@ impl Hub {
         self.streams[stream.0].cursors.values().map(|it| self.passes.cursors[*it].scope.span())
     }
 
-    /// Whether all the stream's watchers have `prev_kv` and `progress_notify`, as those of etcd's gRPC proxy do.
-    pub fn may_be_proxy(&self, stream: StreamId) -> bool {
-        let mut watchers =
-            self.streams[stream.0].cursors.values().map(|it| &self.passes.cursors[*it].owner);
-        watchers.all(|it| it.options.prev_kv && it.progress != Progress::Unwanted)
-    }
-
     /// A policy from this revision on is no older than that at any event which the stream has taken.
     ///
     /// Every entry between a watcher's floor and its events has been read, so a change among those is known.

@@ -67,8 +67,11 @@ pub(super) fn pool_of(path: &str) -> Pool {
 fn other(head: &Parts, needs_leader: bool) -> Handler {
     let path = head.uri.path();
     if path == method::WATCH {
-        return Handler::new(async move |service, call| watch::start(&service, call, needs_leader))
-            .for_anyone();
+        let is_go = watch::is_from_go(&head.headers);
+        return Handler::new(async move |service, call| {
+            watch::start(&service, call, needs_leader, is_go)
+        })
+        .for_anyone();
     }
     let services = [
         auth::method,

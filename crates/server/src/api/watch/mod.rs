@@ -12,6 +12,7 @@
 //! waits for the disk: see `log_reads`.
 
 mod progress;
+mod proxy;
 mod requests;
 mod rights;
 mod sending;
@@ -23,11 +24,11 @@ use tidemark_core::Failure;
 use tidemark_core::watch::{Hub, StreamId};
 use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_etcd::{grpc, pb};
-use tidemark_kv::Refusal;
 use tidemark_kv::auth::Policy;
 use tokio::task::yield_now;
 
 use self::progress::Confirmations;
+pub(super) use self::proxy::is_from_go;
 use self::requests::{Asked, Asking};
 use self::rights::{FIRST_REVISION, Rights};
 use self::sending::Reserving;
@@ -39,13 +40,13 @@ use super::{leaderless, watch_hub};
 const STREAM_BYTES: usize = 3 << 10;
 
 /// Accepts a `Watch` call, and hands it to the thread that runs every stream.
-pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool) {
+pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool, is_go: bool) {
+    let rights = Rights::new(call.requester().clone(), is_go);
     if let Err(refusal) =
         watch_hub::access(&service.backend).and_then(|_| call.charge().settle(STREAM_BYTES))
     {
-        return call.fail(&refusal, &service.metrics);
+        return call.fail(&rights.ending(refusal), &service.metrics);
     }
-    let rights = Rights::new(call.requester().clone());
     let Some((requests, replies)) = call.into_stream() else { return };
     let mut stopping = service.stopping.subscribe();
     let shared = Arc::clone(service);
@@ -59,7 +60,7 @@ pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool) 
             why = leaderless::until_too_long(|| *hub.has_leader.borrow()), if needs_leader => Err(why),
             outcome = stream.run(requests, needs_leader) => outcome,
         };
-        stream.replies.end(&outcome);
+        stream.replies.end(&outcome.map_err(|why| stream.rights.ending(why)));
         hub.close(id).await;
     });
 }
@@ -104,7 +105,7 @@ impl Stream<'_> {
             };
             tokio::select! {
                 asked = asking.next() => {
-                    self.answer(asked?, &mut confirmations)?;
+                    Box::pin(self.answer(asked?, &mut confirmations)).await?;
                     yield_now().await;
                 }
                 (batch_permit, reserved) = turn => self.take_turn(batch_permit, reserved).await?,
@@ -125,14 +126,19 @@ impl Stream<'_> {
     }
 
     /// Answers requests in one piece, up to any that ends the stream.
-    fn answer(
+    async fn answer(
         &mut self,
         asked: Asked,
         confirmations: &mut Confirmations<'_>,
     ) -> Result<(), Failure> {
-        let (hub, id, shown) = (&self.service.watches, self.id, self.shown_revision());
         let policy = self.service.backend.store.policy();
         self.confirm_rights(&policy)?;
+        for (request, _) in &asked.requests {
+            if let RequestUnion::CreateRequest(create) = request {
+                self.rights.identify_client(&policy, create).await;
+            }
+        }
+        let (hub, id, shown) = (&self.service.watches, self.id, self.shown_revision());
         let mut frames = Vec::new();
         let mut answer_one = |hub: &mut Hub, request| match request {
             RequestUnion::CreateRequest(create) => {
@@ -147,9 +153,10 @@ impl Stream<'_> {
                 };
                 // At these words etcd's clients log in again, or give up.
                 let cancel_reason = format!("rpc error: code = {:?} desc = {why}", why.code());
-                if !self.rights.may_be_stranded_proxy(&policy, &create) {
-                    // A refusal that etcd lacks must end the stream: see `Hub::create`.
-                    if why == Refusal::RowsMissing.into() {
+                let log_base = self.service.backend.log.terms().base().index.0.cast_signed();
+                let is_history_gone = (1..log_base).contains(&create.start_revision);
+                if !self.rights.refuses_as_compacted(&policy, is_history_gone) {
+                    if self.rights.refusal_ends_stream(&why) {
                         return Err(why);
                     }
                     return Ok(vec![hub.deny(id, &create, header, &cancel_reason)]);

@@ -7,6 +7,7 @@ use tidemark_etcd::pb::WatchCreateRequest;
 use tidemark_kv::auth::{Policy, Use};
 use tidemark_kv::{Refusal, Span};
 
+use super::proxy::ProxySigns;
 use crate::api::audit;
 use crate::api::requester::{Requester, login_ended};
 
@@ -18,11 +19,12 @@ pub(super) struct Rights {
     requester: Requester,
     /// The [changes](Policy::changes) of the last policy that allowed all its watchers.
     checked: u64,
+    signs: ProxySigns,
 }
 
 impl Rights {
-    pub fn new(requester: Requester) -> Self {
-        Self { requester, checked: 0 }
+    pub fn new(requester: Requester, is_go: bool) -> Self {
+        Self { requester, checked: 0, signs: ProxySigns::new(is_go) }
     }
 
     /// Ends the stream at a new watcher, if its token has expired. Stock clients then log in again.
@@ -39,15 +41,28 @@ impl Rights {
         Some(why)
     }
 
-    /// Whether a watcher that is refused may be one that etcd's gRPC proxy resumes. The proxy always sets two options.
+    /// Finds out whether the client is etcd's gRPC proxy, if this watcher is to be refused.
+    pub async fn identify_client(&mut self, policy: &Policy, request: &WatchCreateRequest) {
+        self.signs.note(&self.requester, request);
+        let may_probe = policy.is_on() && self.signs.may_be_proxy();
+        if may_probe && self.check(policy, watched_by(request)).is_err() {
+            self.signs.await_probe(&self.requester).await;
+        }
+    }
+
+    /// Whether a refusal takes the form of "compacted", which alone the proxy passes on.
     ///
-    /// It passes on no cancellation but "compacted". After any other, its clients would wait for events for ever.
-    /// A client that then asks again from [`FIRST_REVISION`], or from now, is told that it lacks the right.
-    pub fn may_be_stranded_proxy(&self, policy: &Policy, request: &WatchCreateRequest) -> bool {
-        let has_ended_token = self.check(policy, watched_by(request)) == Err(Refusal::InvalidToken);
-        request.prev_kv
-            && request.progress_notify
-            && (request.start_revision > FIRST_REVISION || has_ended_token)
+    /// While users are off the proxy does not repeat its probe, and only a missing span is refused. A watcher that
+    /// it resumes there began before the rescue, so its history is indeed gone.
+    pub fn refuses_as_compacted(&self, policy: &Policy, is_history_gone: bool) -> bool {
+        self.signs.may_be_proxy()
+            && (self.requester.is_proxy() || (is_history_gone && !policy.is_on()))
+    }
+
+    /// A refusal that etcd lacks must end the stream, unless its client notices a refused watcher: see `Hub::create`.
+    /// Go's does, and would not resume the stream's other watchers.
+    pub fn refusal_ends_stream(&self, why: &Failure) -> bool {
+        *why == Refusal::RowsMissing.into() && !self.signs.is_go
     }
 
     /// Ends the stream if any watcher has lost its right. If others have not, or its client may be the proxy, it ends as
@@ -63,10 +78,18 @@ impl Rights {
                 Err(Failure::Unavailable("a watch of this stream has lost its right".to_owned()))
             }
             Some(Refusal::InvalidToken) => Err(login_ended()),
-            Some(refusal) if hub.may_be_proxy(stream) => {
+            Some(refusal) if self.signs.may_be_proxy() => {
                 Err(Failure::Unavailable(refusal.to_string()))
             }
             Some(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// The error that ends the stream. The proxy would drop that of a removed node, so it is told to resume elsewhere.
+    pub fn ending(&self, why: Failure) -> Failure {
+        match why {
+            Failure::Rejected(words) if self.signs.may_be_proxy() => Failure::Unavailable(words),
+            why => why,
         }
     }
 
