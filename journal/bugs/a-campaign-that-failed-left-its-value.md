@@ -8,4 +8,7 @@
 
 **Still open** We let such a call [write only to win](../decisions/290-a-guest-writes-only-to-win.md). That caused [a worse bug](an-election-published-an-abandoned-value.md), and was undone.
 
-**Test** Both cases are expected failures. The fix's own test went with it.
+**Test** Both cases became expected failures. The fix's own test went with it.
+
+**Second attempt** The creator now [withdraws despite one retry's value](../decisions/316-one-retrys-value-does-not-pin-a-key.md). `cancelled-retry-stays-in-the-election` passes, and so does `a_retry_with_another_value_alone_joins_anew_and_can_then_leave`.
+The late call stays open, and so do three overlapping values.

@@ -107,6 +107,22 @@ def cancelled_retry(rig: Rig) -> str:
     return "all have left"
 
 
+@case("three-cancelled-values-stay-in-the-election")
+def three_values(rig: Rig) -> str:
+    """A candidate has three calls open with different values (disarmed: two), and cancels them in turn. It must leave the queue."""
+    n = three(rig)[0]
+    campaign(n.etcd, grant(n, 600), "holder").result(10)
+    lease, calls = grant(n, 600), []
+    for value in ["first", "second", "third"][: 2 + rig.armed]:
+        calls.append(campaign(n.etcd, lease, value))
+        control(until(lambda value=value: value.encode() in insist(n.etcd.get, "e/").rows().values(), 10), "the call has not joined")
+    for it in calls:
+        time.sleep(0.5)
+        it.cancel()
+    require(until(lambda: len(insist(n.etcd.get, "e/").rows()) == 1, 5), "it has cancelled all its calls, and is still queued")
+    return "it has left"
+
+
 @case("proxied-watch-is-silent-after-a-day-and-a-restart", restarts=True)
 @case("proxied-watch-after-a-day-and-another-watch", restarts=False)
 def proxied_watch(rig: Rig, restarts: bool) -> str:

@@ -263,6 +263,33 @@ async fn a_retry_joins_anew_when_the_first_call_leaves_and_can_then_leave_or_win
     call.await.unwrap().unwrap();
 }
 
+/// The second call stands for one whose cancellation was lost. The retry's node is frozen, so that call could join anew first.
+#[tokio::test]
+async fn a_retry_with_another_value_alone_joins_anew_and_can_then_leave() {
+    let cluster = Cluster::start(3, STEADY).await;
+    let follower = &cluster.nodes[cluster.follower().await];
+    let leader = &cluster.nodes[cluster.leader().await];
+    let mut client = leader.connect().await;
+    lock(&client, grant(&client).await).await.unwrap().unwrap();
+    let (lease, mut calls) = (grant(&client).await, Vec::new());
+    for (node, value, waiters) in [(leader, "old", 1), (leader, "old", 2), (follower, "new", 1)] {
+        let mut candidate = node.connect().await;
+        calls.push(tokio::spawn(async move { candidate.campaign("berth", value, lease).await }));
+        await_waiters(node, waiters).await;
+    }
+    let [creator, stale, retry] = calls.try_into().unwrap();
+    follower.freeze();
+    creator.abort();
+    let failure = within_limit("the stale call", stale).await.unwrap().unwrap_err();
+    assert_says(&failure.to_string(), "has left the queue");
+    follower.thaw();
+    await_versions(&client, 2).await;
+    let own = client.get(format!("berth/{lease:x}"), None).await.unwrap();
+    assert_eq!(own.kvs()[0].value(), b"new");
+    retry.abort();
+    await_versions(&client, 1).await;
+}
+
 /// The first call stands for one whose cancellation was lost. Each in turn is held back until the other has won.
 #[tokio::test]
 async fn of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_last() {

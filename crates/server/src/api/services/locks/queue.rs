@@ -6,7 +6,7 @@
 //! - A call wins only if it was the last to write the key. A client's own mutex writes it too: see [`contender_key`].
 //! - A call that gives up deletes the key only if nobody else has ever written it. The mutex of Go's client 3.4 never looks at
 //!   its key again, and would win without it. So a call that finds the key is a *guest*: it never deletes the key, and
-//!   joins anew if its creator withdraws.
+//!   joins anew if its creator withdraws. The value of one guest [does not count](Contender::withdrawal) as such a write.
 //! - A call writes its value once, as it joins, and only over a row that it has seen while its client was still there.
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidemark_core::{Failure, LockError};
 use tidemark_etcd::election::LeaderKey;
-use tidemark_etcd::pb::compare::{CompareTarget, TargetUnion};
+use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response;
@@ -46,7 +46,8 @@ pub(super) async fn acquire(
         lease = session.call::<pb::LeaseGrantResponse>(Request::Command(request)).await?.0.id;
     }
     let place = LeaderKey { key: contender_key(&name, lease).into(), name, rev: 0, lease };
-    let mut contender = Contender { session, place, value, owned_at: None };
+    let mut contender =
+        Contender { session, place, value, owned_at: None, joined_at: 0, unwritten_through: None };
     match contender.win().await {
         Ok(header) => Ok((contender.place, header)),
         Err(Failure::Refused(Refusal::LeaseNotFound)) if contender.has_joined() => {
@@ -64,6 +65,10 @@ struct Contender<'a> {
     value: Option<Bytes>,
     /// The revision of its last write, if it had then made every write of the key.
     owned_at: Option<i64>,
+    /// The `mod_revision` of the key as it joined.
+    joined_at: i64,
+    /// The revision of its last look at the key, unless that had been written since it joined.
+    unwritten_through: Option<i64>,
 }
 
 /// How a call has entered the queue.
@@ -94,13 +99,13 @@ impl Contender<'_> {
         loop {
             let may_join_anew = match self.join().await? {
                 Entrance::Won(header) => return Ok(header),
-                Entrance::Wrote => false,
+                Entrance::Wrote => self.owned_at.is_none(),
                 Entrance::Found => true,
             };
             match self.wait().await? {
                 End::Won(header) => return Ok(header),
-                End::Withdrawn if may_join_anew => {}
-                End::MayBeReleased
+                End::Withdrawn if may_join_anew && !self.may_be_superseded().await? => {}
+                End::Withdrawn | End::MayBeReleased
                     if may_join_anew && self.session.is_open(self.place.lease).await =>
                 {
                     let why = "another call with this lease has left the queue";
@@ -109,6 +114,21 @@ impl Contender<'_> {
                 End::Withdrawn | End::MayBeReleased => return Err(LockError::SessionExpired.into()),
             }
         }
+    }
+
+    /// Whether a later `Campaign` may have written the key before it went.
+    ///
+    /// Two calls wait with x, and a third writes y. The creator withdraws. If the other call with x made the key again,
+    /// the election would publish the value that was given up.
+    async fn may_be_superseded(&mut self) -> Result<bool, Failure> {
+        if self.value.is_none() {
+            return Ok(false);
+        }
+        let Some(revision) = self.unwritten_through else { return Ok(true) };
+        let deletion = deletion_after(revision, &self.place.key);
+        let change = pb::WatchCreateRequest { filters: Vec::new(), ..deletion.clone() };
+        let changed_at = self.session.first_event(&[change]).await?;
+        Ok(changed_at.is_none() || changed_at != self.session.first_event(&[deletion]).await?)
     }
 
     /// Creates the key, or else becomes a guest. A guest leaves the key alone unless it brings another value, because after
@@ -129,7 +149,7 @@ impl Contender<'_> {
                             || self.value.as_ref().is_none_or(|value| *value == own.value) =>
                     {
                         self.place.rev = own.create_revision;
-                        self.session.undo_on_failure(self.withdrawal());
+                        self.note_joined(own.mod_revision);
                         return Ok(Entrance::Found);
                     }
                     own => seen_at = own.map_or(0, |own| own.mod_revision),
@@ -174,18 +194,46 @@ impl Contender<'_> {
         if reply.succeeded {
             self.place.rev = row(&reply, 1).ok_or(LockError::SessionExpired)?.create_revision;
             self.owned_at = (seen_at == self.owned_at.unwrap_or(0)).then(|| revision(&reply));
-            self.session.undo_on_failure(self.withdrawal());
+            self.note_joined(revision(&reply));
         }
         Ok(reply)
     }
 
+    fn note_joined(&mut self, mod_revision: i64) {
+        self.joined_at = mod_revision;
+        self.unwritten_through = Some(mod_revision);
+        self.session.undo_on_failure(self.withdrawal(None));
+    }
+
     /// The transaction that takes the call out of the queue, unless another has written the key. A guest only finds out
     /// whether the key is gone.
-    fn withdrawal(&self) -> Undo {
+    ///
+    /// A candidate cancels, and its retry writes another value before the key is withdrawn. If the key stayed, no call
+    /// could ever delete it. So it also goes if its only other write has changed the value, which an adoption does not,
+    /// and the `previous` contender is still queued, so that nobody has won with it.
+    fn withdrawal(&self, previous: Option<&KeyValue>) -> Undo {
         let place = &self.place;
+        let despite_retry = self.value.clone().zip(previous).map(|(value, previous)| {
+            let has_own_value = equals(&place.key, CompareTarget::Value, TargetUnion::Value(value));
+            let compare = vec![
+                is_queued(place),
+                equals(&place.key, CompareTarget::Version, TargetUnion::Version(2)),
+                Compare { result: CompareResult::NotEqual.into(), ..has_own_value },
+                is_created_at(&Bytes::copy_from_slice(&previous.key), previous.create_revision),
+            ];
+            let txn = TxnRequest {
+                compare,
+                success: vec![delete(place.key.clone())],
+                failure: Vec::new(),
+            };
+            RequestOp { request: Some(Op::RequestTxn(txn)) }
+        });
         match self.owned_at {
             Some(revision) => Undo {
-                txn: if_then(is_written_at(place, revision), vec![delete(place.key.clone())]),
+                txn: TxnRequest {
+                    failure: Vec::from_iter(despite_retry),
+                    ..if_then(is_written_at(place, revision), vec![delete(place.key.clone())])
+                },
                 has_worked: |_| true,
             },
             None => Undo {
@@ -218,14 +266,14 @@ impl Contender<'_> {
                 None if has_waited => return Ok(End::MayBeReleased),
                 _ => return Ok(End::Withdrawn),
             };
+            self.unwritten_through = (own.mod_revision == self.joined_at).then(|| revision(&seen));
             if let Some(previous) = row(&seen, 1) {
                 has_waited = true;
-                let deletion = |row: &KeyValue| pb::WatchCreateRequest {
-                    key: row.key.clone(),
-                    start_revision: revision(&seen) + 1,
-                    filters: vec![FilterType::Noput.into()],
-                    ..Default::default()
-                };
+                // Under a leader of version 0.1, an adoption writes nothing.
+                if self.session.is_upgraded() {
+                    self.session.undo_on_failure(self.withdrawal(Some(previous)));
+                }
+                let deletion = |row: &KeyValue| deletion_after(revision(&seen), &row.key);
                 let watched = [previous].into_iter().chain(self.owned_at.is_none().then_some(own));
                 self.session.first_event(&watched.map(deletion).collect::<Vec<_>>()).await?;
             } else if self.owned_at == Some(own.mod_revision)
@@ -253,6 +301,15 @@ async fn insist(session: &mut Session, txn: TxnRequest) -> Result<TxnResponse, F
     session.txn(txn).await
 }
 
+fn deletion_after(revision: i64, key: &Bytes) -> pb::WatchCreateRequest {
+    pb::WatchCreateRequest {
+        key: key.clone(),
+        start_revision: revision + 1,
+        filters: vec![FilterType::Noput.into()],
+        ..Default::default()
+    }
+}
+
 /// Reads the key that holds the lock, or leads.
 pub(super) fn oldest(name: &[u8]) -> RangeRequest {
     RangeRequest {
@@ -271,7 +328,11 @@ fn keys_only(range: RangeRequest) -> RangeRequest {
 
 /// Whether a contender's key has existed ever since it joined.
 pub(super) fn is_queued(place: &LeaderKey) -> Compare {
-    equals(&place.key, CompareTarget::Create, TargetUnion::CreateRevision(place.rev))
+    is_created_at(&place.key, place.rev)
+}
+
+fn is_created_at(key: &Bytes, revision: i64) -> Compare {
+    equals(key, CompareTarget::Create, TargetUnion::CreateRevision(revision))
 }
 
 fn is_written_at(place: &LeaderKey, revision: i64) -> Compare {

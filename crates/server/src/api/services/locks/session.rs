@@ -143,9 +143,14 @@ impl Session {
         Ok(TxnResponse { header: Some(header), ..reply })
     }
 
+    /// Whether no member can still run version 0.1.
+    pub fn is_upgraded(&self) -> bool {
+        self.service.backend.status.membership().version >= ClusterVersion::SECOND
+    }
+
     /// Whether a lease has certainly not ended. Its key does not prove that: a large lease loses its keys after its end.
     pub async fn is_open(&mut self, id: i64) -> bool {
-        if self.service.backend.status.membership().version >= ClusterVersion::SECOND {
+        if self.is_upgraded() {
             let read = Command::CheckOpen(CheckOpen { id });
             return self.call::<()>(Request::Command(read)).await.is_ok();
         }
