@@ -93,7 +93,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A `recover` that stays root follows a planted link | In part | [Landlock confines it](bugs/root-followed-a-link-that-was-planted-late.md), on kernels that have that |
 | Wrong passwords keep out a client of the same address and name | Open | `reconnecting-guessers-keep-a-user-out`. [The queue](decisions/177-a-queue-for-logins.md) cannot tell the two apart |
 | The time of a refused login shows whether a user exists | Fixed | [Refusals are alike](bugs/a-refusals-time-showed-a-user.md) |
-| A flood hides others' refusals in the audit log | In part | [There are 64 bounds](bugs/the-audit-log-could-be-forged-and-silenced.md). Addresses that share one still hide each other |
+| A flood hides others' refusals in the audit log | Fixed | [Each address has a bound](bugs/a-flood-hid-another-address-from-the-audit-log.md), for up to 256 at once |
 | Another user takes the runtime directory's name | Fixed | [The node finds another](bugs/another-user-kept-a-node-from-starting.md) |
 
 ## Admitted: a crash or a hang

@@ -14,7 +14,7 @@ use tidemark_kv::{EncodedResponse, Refusal, Request, Span};
 use tokio::runtime::Handle;
 
 use super::requester::Requester;
-use crate::observe::log_limit::LogLimit;
+use crate::observe::log_limit::{LogLimit, LogLimits};
 
 /// A write is logged if it puts and deletes at least so many keys.
 const MANY_KEYS: i64 = 1000;
@@ -26,20 +26,26 @@ static CHANGES: LogLimit = LogLimit::new(10_000, Duration::from_millis(10));
 /// Anybody can make a call whose outcome is unknown, so those have a bound of their own.
 static UNKNOWN: LogLimit = LogLimit::new(1000, Duration::from_millis(100));
 static WRITES: LogLimit = LogLimit::new(1000, Duration::from_millis(100));
-static REFUSALS: [LogLimit; 64] = [const { LogLimit::new(100, Duration::from_secs(1)) }; 64];
+/// Each address has a bound of its own, so that one client's flood does not hide the refusals of another.
+static REFUSALS: LogLimits<Option<IpAddr>> = LogLimits::new(256, 100, Duration::from_secs(1));
 
-/// Addresses share a few bounds, so that one client's flood hides the refusals of few others.
-fn refusals_of(who: &Requester) -> &'static LogLimit {
-    let last_byte = match who.address() {
-        Some(IpAddr::V4(it)) => it.octets()[3],
-        Some(IpAddr::V6(it)) => it.octets()[15],
-        None => 0,
-    };
-    &REFUSALS[usize::from(last_byte) % REFUSALS.len()]
+fn admit_refusal(who: &Requester, now: Instant) -> Option<u64> {
+    REFUSALS.admit(who.address(), now)
 }
 
 fn note(limit: &LogLimit, who: &Requester, what: impl Display, outcome: impl Display) {
-    let Some(skipped) = limit.admit(Instant::now()) else { return };
+    if let Some(skipped) = limit.admit(Instant::now()) {
+        write_line(who, what, outcome, skipped);
+    }
+}
+
+fn note_refusal(who: &Requester, what: impl Display, why: impl Display) {
+    if let Some(skipped) = admit_refusal(who, Instant::now()) {
+        write_line(who, what, format_args!("refused: {why}"), skipped);
+    }
+}
+
+fn write_line(who: &Requester, what: impl Display, outcome: impl Display, skipped: u64) {
     let skipped = Some(skipped).filter(|it| *it > 0);
     tracing::info!(target: AUDIT_TARGET, %who, %what, %outcome, skipped, "audit");
 }
@@ -71,19 +77,14 @@ pub(super) fn note_failure(who: &Requester, method: impl Display, why: &Failure)
     let is_denial =
         |it: Refusal| it.is_denial() || (may_be_stranger && it == Refusal::UserNotFound);
     if matches!(why, Failure::Refused(it) if is_denial(*it)) {
-        note(refusals_of(who), who, method, format_args!("refused: {why}"));
+        note_refusal(who, method, why);
     }
 }
 
 /// A name that is no user's is not logged, since it may be a password that was typed in the wrong place.
 pub(super) fn note_failed_login(who: &Requester, user: Option<&str>) {
     let user = user.map_or_else(|| "an unknown user".to_owned(), |name| format!("{name:?}"));
-    note(
-        refusals_of(who),
-        who,
-        format_args!("Authenticate as {user}"),
-        format_args!("refused: {}", Refusal::LoginFailed),
-    );
+    note_refusal(who, format_args!("Authenticate as {user}"), Refusal::LoginFailed);
 }
 
 /// What is to be done with the outcome of a write that may change many keys.
@@ -178,9 +179,9 @@ mod tests {
         let is_logged = |host| {
             let who =
                 Requester::new(Principal::anonymous(), 0, Some(([127, 0, 0, host], 9).into()));
-            refusals_of(&who).admit(now).is_some()
+            admit_refusal(&who, now).is_some()
         };
         assert_eq!((0..1000).filter(|_| is_logged(50)).count(), 100);
-        assert!(is_logged(51));
+        assert!((51..=255).all(is_logged));
     }
 }
