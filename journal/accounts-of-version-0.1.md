@@ -301,7 +301,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 |---|---|---|
 | Each row is tried against every open clear | In part | Since f21395b2 that work counts in a round. It is as slow as before |
 | The jam of a watched delete might last until the history expires | Fixed | [The jam is gone](bugs/a-watched-delete-jammed-its-node.md) |
-| A role of very many users cannot be deleted | Open | *Tried here,* and it cannot: `role-of-many-users-cannot-be-deleted` |
+| A role of very many users cannot be deleted | Fixed | [It is revoked in steps first](bugs/a-role-of-many-users-could-not-be-deleted.md) |
 | The lists of users and roles have no limit | In part | [The whole policy now has one](bugs/many-roles-deposed-the-leader.md) |
 | Watchers' passes are not charged | Not tried | There is at most one for each watcher |
 | A cgroup, TLS, real disks and long scans were not tried | In part | `all-buffers-at-once` has the scans. No cgroup was at hand |

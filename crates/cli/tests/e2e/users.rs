@@ -297,6 +297,24 @@ async fn a_direct_watch_with_the_proxys_options_is_told_that_it_lacks_the_right(
 }
 
 #[tokio::test]
+async fn a_role_is_deleted_although_the_rows_of_its_users_exceed_an_entry() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let users: Vec<_> = (0..2200).map(|number| format!("{number:01000}")).collect();
+    client.role_add("agent").await.unwrap();
+    for user in &users {
+        let options = etcd_client::UserAddOptions::new().with_no_pwd();
+        client.user_add(user, "", Some(options)).await.unwrap();
+        client.user_grant_role(user, "agent").await.unwrap();
+    }
+    client.role_delete("agent").await.unwrap();
+    client.role_add("agent").await.unwrap();
+    for user in &users {
+        assert!(client.user_get(user).await.unwrap().roles().is_empty());
+    }
+}
+
+#[tokio::test]
 async fn rights_survive_a_new_disk_a_lost_majority_a_recovery_and_a_restore() {
     let mut cluster = with_users(3).await;
     let assert_rights = async |node: &Node| {

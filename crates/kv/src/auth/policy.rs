@@ -110,6 +110,13 @@ impl Policy {
         self.0.users.values().any(|it| super::verifier::is_bare_hash(&it.row.hash))
     }
 
+    /// The names of the users that have a role.
+    pub fn users_with(&self, role: &str) -> impl Iterator<Item = &str> {
+        let holders =
+            self.0.users.rows.iter().filter(move |(_, (user, _))| user.row.has_role(role));
+        holders.filter_map(|(name, _)| str::from_utf8(name).ok())
+    }
+
     /// The hash of a user's password, or an empty one, and the epoch.
     pub(crate) fn secrets(&self, name: &str) -> (&str, u64) {
         (self.0.users.get(name.as_bytes()).map_or("", |it| &it.row.hash), self.0.settings.epoch)

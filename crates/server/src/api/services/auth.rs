@@ -17,6 +17,9 @@ use crate::api::requester::{Requester, issue_token};
 use crate::api::service::Service;
 use crate::api::{audit, decode, verifiers};
 
+/// A role that is deleted in steps is revoked from so many users between two tries.
+const REVOCATIONS_PER_TRY: usize = 64;
+
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     let handler = match path {
         method::AUTHENTICATE => {
@@ -52,9 +55,7 @@ pub(in crate::api) fn method(path: &str) -> Option<Handler> {
         method::ROLE_ADD => {
             change(|it: pb::AuthRoleAddRequest| Change::new(Action::RoleAdd, "", &it.name))
         }
-        method::ROLE_DELETE => {
-            change(|it: pb::AuthRoleDeleteRequest| Change::new(Action::RoleDelete, "", &it.role))
-        }
+        method::ROLE_DELETE => Handler::unary_for(delete_role).taking_effect(),
         method::ROLE_GRANT_PERMISSION => change(|it: pb::AuthRoleGrantPermissionRequest| {
             Change::new(Action::RoleGrantPermission, "", &it.name).with_permission(it.perm)
         }),
@@ -92,10 +93,59 @@ type Changed = Result<pb::AuthEnableResponse, Failure>;
 async fn apply(service: Arc<Service>, who: Requester, change: Change) -> Changed {
     let what = format!("{change:?}");
     let outcome = service.backend.command(&who, Command::ChangeUsers(change)).await;
-    audit::note_change(&who, what, &outcome);
+    conclude(&service, &who, &what, outcome)
+}
+
+fn conclude(
+    service: &Service,
+    who: &Requester,
+    what: &str,
+    outcome: Result<((), i64), Failure>,
+) -> Changed {
+    audit::note_change(who, what, &outcome);
     outcome.map(|((), revision)| pb::AuthEnableResponse {
         header: Some(service.backend.status.header(revision)),
     })
+}
+
+/// The role's users lose it in the same entry. If their rows do not fit in one, it is first revoked from some of them.
+async fn delete_role(
+    service: Arc<Service>,
+    who: Requester,
+    pb::AuthRoleDeleteRequest { role }: pb::AuthRoleDeleteRequest,
+) -> Changed {
+    let send = |change| service.backend.command::<()>(&who, Command::ChangeUsers(change));
+    let is_too_large = |it: &Result<_, _>| *it == Err(Failure::Refused(Refusal::WriteTooLarge));
+    let deletion = Change::new(Action::RoleDelete, "", &role);
+    let mut outcome = send(deletion.clone()).await;
+    if is_too_large(&outcome) {
+        let policy = service.backend.store.policy();
+        let users: Vec<_> = policy.users_with(&role).collect();
+        let in_steps = async {
+            for some in users.chunks(REVOCATIONS_PER_TRY) {
+                for user in some {
+                    match send(Change::new(Action::UserRevokeRole, user, &role)).await {
+                        Ok(_)
+                        | Err(Failure::Refused(Refusal::RoleNotGranted | Refusal::UserNotFound)) => {
+                        }
+                        Err(why) => return Err(why),
+                    }
+                }
+                let outcome = send(deletion.clone()).await;
+                if !is_too_large(&outcome) {
+                    return outcome;
+                }
+            }
+            Err(Refusal::WriteTooLarge.into())
+        };
+        outcome = in_steps.await.map_err(|why| {
+            let code = why.code();
+            Failure::OutcomeUnknown(format!(
+                "some users may have lost the role ({code:?}): delete it again"
+            ))
+        });
+    }
+    conclude(&service, &who, &format!("{deletion:?}"), outcome)
 }
 
 async fn add_user(
