@@ -77,7 +77,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 |---|---|---|
 | A backup's reader can make tokens | In part | [Rows store verifiers](bugs/a-backup-held-the-key-of-tokens.md). Passwords from 0.1 must be set again |
 | A seed forgets the names of removed members | Fixed | [It keeps them](bugs/a-seed-forgets-removed-members.md) |
-| An empty disk believes a removed member's certificate | Open, no test | The remedy is a new authority |
+| An empty disk believes a removed member's certificate | Open | `empty-disk-believes-a-removed-certificate`. The remedy is a new authority |
 | Clients without a login fill the client port | Fixed | [Users displace them](bugs/strangers-filled-the-client-port.md) |
 | A cut-off node goes by old rights | Deliberate | A backup and a vouch must work without a majority. `cut-off-node-serves-revoked-root` and `cut-off-node-misses-auth-enable` are expected to fail |
 | A cut-off leader skips the check of rights | Fixed | [The shortcut is deleted](bugs/a-deposed-leader-skipped-the-check-of-rights.md) |
@@ -282,7 +282,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | The audit log depends on the level, and omits backups | Fixed | `the_audit_log_has_one_init_and_each_backup_at_any_log_level` |
 | An `https` member is added in plain text | Fixed | [It is refused](bugs/an-https-member-was-added-in-plain-text.md) |
 | A dropped authority keeps its outbound connections | Fixed | [They are closed](bugs/a-dropped-authority-kept-its-outbound-connections.md) |
-| A removed machine keeps a certificate that clients trust | Open, no test | The manual replaces only the members' authority |
+| A removed machine keeps a certificate that clients trust | Open | `one-members-certificate-serves-for-another`. The manual replaces only the members' authority |
 | Renewals with invalid tokens might end others' leases | Not repeated | *Tried here:* beside 2,563 such streams in 15 s, a lease of 3 s was renewed at least every 1.2 s |
 | The compose file, the manifest and the unit were only read | Not tried | They have still not been run |
 

@@ -11,3 +11,10 @@
 **Test** The case, which failed before the fix.
 
 **Cost** None beyond the pool's limit.
+
+**Still open** `json-line-outgrows-its-memory`. A chunk begins with its length, which is known only once the whole line has been translated, and a line can exceed the node's memory. We weighed these, and built none:
+
+- Several lines for one revision would make a client that resumes after the first lose the rest.
+- Announcing an upper bound and padding with spaces would multiply what the client must hold, and needs our own writer of HTTP/1.1.
+- Spooling the line to a file would work, but would let readers take the disk's room from writes.
+- A larger share of memory only moves the limit.
