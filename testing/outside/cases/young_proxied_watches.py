@@ -78,8 +78,8 @@ def direct_watch(rig: Rig) -> str:
 def removed_member(rig: Rig) -> str:
     """A watch goes through the proxy, with users off, and the member that serves it is removed (disarmed: another). It must show the next sale."""
     site = Deployment(rig, has_users=False)
-    watches = [Watch(Client(PROXY), f"slot/{i}") for i in range(3)]
-    control(until(lambda: site.put("slot/0") or watches[0].events, 10), "the watch shows nothing")
+    watches = [Watch(Client(PROXY), f"slot/{i}/") for i in range(3)]
+    control(until(lambda: site.put("slot/0/first") or watches[0].events, 10), "the watch shows nothing")
     busy = control(until(lambda: [n for n in site.nodes if watchers(n) >= 3], 10), "no member has the watches")
     removed = next(n for n in site.nodes if (n in busy) == rig.armed)
     site.direct = endpoints([n for n in site.nodes if n is not removed])
