@@ -69,7 +69,7 @@ fn other(head: &Parts, needs_leader: bool) -> Handler {
     if path == method::WATCH {
         let is_go = watch::is_from_go(&head.headers);
         return Handler::new(async move |service, call| {
-            watch::start(&service, call, needs_leader, is_go)
+            watch::start(&service, call, needs_leader, is_go);
         })
         .for_anyone();
     }
