@@ -112,7 +112,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A removed member makes an adopted sole voter give up its id | In part | [Overruled testimony is saved](bugs/a-removed-member-unseated-an-adopted-sole-voter.md). A tester reports that this fails if the voter restarts before that member has spoken |
 | One test cluster's volume stops production | Open | `staging-volume-stops-production` |
 | A node knows the only other live member as removed | Open | `an_old_copy_joins_although_it_knows_the_only_voter_as_removed` |
-| A backlog takes the room for a vote | Open | `backlog-takes-the-room-for-a-vote`. [A fix was undone](decisions/275-a-floor-for-catching-up.md) |
+| A backlog takes the room for a vote | In part | [A backlog of live values is refused](bugs/a-full-node-used-up-the-room-for-its-vote.md#a-floor-only-for-a-backlog-that-cannot-fit). Left: `backlog-takes-the-room-for-a-vote`, by chance |
 | A transfer that does not gain never ends | Not repeated | [One ended after 42 s](decisions/275-a-floor-for-catching-up.md), and its node then named `--background-rate`. A donor without room was not tried |
 | A backup or a fetch waits for a value on a bad sector | Open | `a_transfer_keeps_an_own_copy_that_it_cannot_read_for_now_although_the_donor_calls_it_lost` requires the wait. [Two attempts failed](bugs/a-read-error-made-a-value-lost.md) |
 | The only disk that knew of an unacknowledged removal is lost | Deliberate | The rest cannot know which membership counts. It is among [the costs of safety](../docs/guarantees.md#what-safety-costs) |

@@ -35,3 +35,16 @@ A node that has raised the alarm now takes at most a sixteenth of its free space
 The leader counts in whole segments, and a process may be needed before the leader has answered. So a backlog could still take all the ballast, as `backlog-takes-the-room-for-a-vote` showed before the fix.
 A node now [takes no backlog at its floor](../decisions/275-a-floor-for-catching-up.md), which it measures by itself. Unit tests in `fitness.rs` and `space/mod.rs` cover the rule, and only the case covers the measurement.
 Entries that have yet to commit, such as deletes, may still go below the floor.
+
+## A floor only for a backlog that cannot fit
+
+This rule is in the code today. The leader's count leaves out its open segment, and the node allows a segment more, so 100 MB passed for a backlog that fits in 2 MiB.
+The leader also says how many bytes of live values the node lacks, which is never more than the missed log. At its floor, a node now takes no entries if those exceed its free space, all its ballast and what its log has reserved.
+Deletes count for nothing in that, so `floor-stops-deletes-2` and `floor-counts-the-memtable`, which undid the first floor, pass.
+
+`backlog-takes-the-room-for-a-vote` failed in its one run before, and passed five runs of five after. A first form, which ignored the log's reserved space, passed 15 of 16.
+In the other run the two sound nodes served, but the full one had run out of room during the set-up, and restarted twice. `a_node_at_its_floor_refuses_a_backlog_only_if_that_cannot_fit` covers the rule, and was not run without it.
+
+**Still open** A backlog of overwrites, short values or deletes has few live bytes, and still passes. So do entries that arrive before the leader's answer. The case stays listed.
+
+`full-disk-last-stretch` once failed on a busy machine, where a node ran out of room. It passed in four more runs, on three builds, so we could not trace that.

@@ -15,3 +15,6 @@
 **Cost** None.
 
 **Still open** No reserve lies before such a quota, so deletes stop too. That needs `quotactl_fd`, and a kernel with quotas to test it. On a Btrfs that another program had filled, deletes, a restart and the ballast all worked before this fix too (`full-btrfs`). ZFS and volumes with snapshots are untried.
+
+**A second look** To raise the alarm only once the ballast is gone should pass the case and keep the deletes. But puts would still have used up the ballast and stopped the node, so that is only a warning, and we did not build it.
+A fix has to measure the quota beforehand. To probe it by allocating the reserve would itself make the log's writes fail.

@@ -22,3 +22,8 @@ After a restart with 1 MiB free, the log can take that room before the first sna
 
 We tried a snapshot every 100 ms in the last 2 MiB. One run of three passed, and one still left a node waiting. More snapshots now seemed to fail while the other program took the space, which also costs a restart, so we left that out.
 A fix needs a flush that waits for room instead of failing the state, and appends that leave the room for a snapshot.
+
+**Its two endings** In a later run, renewals went on, but two nodes restarted more than once. One had filled its disk with log three times without applying anything, and then waited for room to fetch a state.
+No disk was at zero by then, which the pattern in `lists/timing` required. It now matches any failure of that one check. We tried no further fix.
+
+`small-segments-through-power-cuts` may have the same cause. It passed in both of our later runs, so we have no trace of it.

@@ -243,7 +243,8 @@ impl Driver {
         if !self.space.is_full() || self.core.replica().is_leader() {
             self.lacks_room_for_log = false;
         } else if transfer.missed_bytes.is_some() {
-            self.lacks_room_for_log = transfer.missed_log_bytes > disk.log_room_bytes;
+            self.lacks_room_for_log =
+                transfer.leaders_state.is_some_and(|it| disk.lacks_room_for_log(it));
         }
         let lacks_room_for_log = self.lacks_room_for_log;
         let state_frees_room =

@@ -48,8 +48,6 @@ pub(crate) struct TransferProgress {
     pub unfit_bytes: Option<u64>,
     /// About how much room it takes to catch up, once the leader has [said](Transfer::ask_what_is_missed).
     pub missed_bytes: Option<u64>,
-    /// How much of that would arrive as entries. It is 0 if the leader's log no longer has them.
-    pub missed_log_bytes: u64,
     /// What the leader has said of its state with that answer.
     pub leaders_state: Option<Summary>,
     /// Whether a fetch was last found to gain little or nothing on the cluster's writes.
@@ -216,7 +214,6 @@ impl Transfer {
                 let mut progress = transfer.progress.lock();
                 progress.missed_bytes = Some(it.catch_up_bytes());
                 progress.leaders_state = Some(it);
-                progress.missed_log_bytes = it.log_bytes.unwrap_or(0);
             }
         });
     }

@@ -18,6 +18,7 @@ mod retention;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -84,7 +85,9 @@ pub(crate) struct Reading {
     fetch_room_bytes: u64,
     /// The most missed log that could fit, with half of the ballast. It includes one segment, because the
     /// leader counts in whole ones.
-    pub log_room_bytes: u64,
+    log_room_bytes: u64,
+    /// All that the log could still write, if the disk is [at its floor](Worker::last_room_bytes).
+    last_room_bytes: Option<u64>,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
     pub extra_log_bytes: u64,
     /// See [`retention::log_outweighs_state`].
@@ -110,6 +113,17 @@ impl Reading {
     /// until the next measurement, and the state may copy what the log has taken.
     pub fn backlog_ration(self) -> Option<u64> {
         (!self.space.has_room_for_puts()).then_some(self.free_bytes / 16 + 1)
+    }
+
+    /// Whether the log that this node has missed cannot fit, by the summary of the `leaders_state`.
+    ///
+    /// The leader counts its log in whole segments, so that test lets too much pass. The missed values that are still live
+    /// are never more than the missed log. A node that spent its last room on those could help no commit, and record no vote.
+    pub fn lacks_room_for_log(self, leaders_state: Summary) -> bool {
+        leaders_state.log_bytes.is_some_and(|log_bytes| {
+            log_bytes > self.log_room_bytes
+                || self.last_room_bytes.is_some_and(|room| leaders_state.later_bytes > room)
+        })
     }
 
     /// The reserve of which a fetch must leave a quarter free.
@@ -326,6 +340,11 @@ impl Worker {
                 .saturating_sub(3 * WORKING_BYTES),
             log_room_bytes: (log_disk.unwrap_or(disk).free_bytes)
                 .saturating_add(self.ballast.bytes() / 2 + self.config.segment_bytes),
+            last_room_bytes: self.last_room_bytes(
+                log_disk.unwrap_or(disk),
+                budget,
+                stats.snapshot_space_bytes - unwritten_bytes,
+            ),
             extra_log_bytes,
             log_outweighs_state: retention::log_outweighs_state(
                 self.log.upgrade().map_or(0, |log| log.stats().log_bytes),
@@ -339,6 +358,18 @@ impl Worker {
             self.events.post(SpaceEvent::Changed);
             log_change(reading, before, was_short);
         }
+    }
+
+    /// The free space, the ballast and the space that the log has reserved, if the `disk` is at its *floor*: the first
+    /// two barely cover a snapshot and a restart.
+    fn last_room_bytes(&self, disk: Disk, budget: Budget, snapshot_bytes: u64) -> Option<u64> {
+        let room_bytes = disk.free_bytes + self.ballast.bytes();
+        if room_bytes >= snapshot_bytes + budget.ballast_bytes() / 8 + 3 * WORKING_BYTES {
+            return None;
+        }
+        let files = fs::read_dir(self.config.log_dir()).ok()?.flatten();
+        let held_bytes: u64 = files.flat_map(|it| it.metadata()).map(|it| it.blocks() * 512).sum();
+        Some(room_bytes + held_bytes.saturating_sub(self.log.upgrade()?.stats().log_bytes))
     }
 
     fn extra_log_bytes(&self, spare_bytes: u64, state_bytes: u64) -> u64 {
@@ -493,6 +524,24 @@ mod tests {
             |refuses_puts| [0, 10, 100].map(|it| disk.room_needed_bytes(it, None, refuses_puts));
         assert_eq!(asked(false), [25, 25, 115]);
         assert_eq!(asked(true), [25, 45, 135]);
+    }
+
+    #[test]
+    fn a_node_at_its_floor_refuses_a_backlog_only_if_that_cannot_fit() {
+        let lacks_room = |last_room_bytes, later_bytes| {
+            let disk = Reading { log_room_bytes: 67, last_room_bytes, ..Reading::default() };
+            let (snapshot, log_bytes) = (tidemark_log::Index(1), Some(64));
+            disk.lacks_room_for_log(Summary {
+                snapshot,
+                value_bytes: 200,
+                later_bytes,
+                table_bytes: 1,
+                log_bytes,
+            })
+        };
+        assert!(lacks_room(Some(4), 60));
+        assert!(!lacks_room(Some(4), 3), "deletes go on");
+        assert!(!lacks_room(None, 60));
     }
 
     #[test]
