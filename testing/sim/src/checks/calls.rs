@@ -21,7 +21,7 @@ use tidemark_replica::{Identity, Membership, Role};
 
 use super::deletes;
 use super::history::{History, Record};
-use super::leases::{LeaseChecker, changes_leases, is_time_after_a_loss};
+use super::leases::{LeaseChecker, changes_leases};
 use super::past::check_past_read;
 use super::rights::{is_allowed, is_limited};
 use crate::agenda::Time;
@@ -449,9 +449,12 @@ fn check_response(
         return Ok(revision);
     }
     let gives = |record: &&Record| {
+        if matches!(request.body(), Request::Command(Command::TimeToLive(_))) {
+            let machine = call.forwarded_as.is_none().then_some(call.machine);
+            return leases.is_time_to_live((request, response), record, machine, call.began);
+        }
         if request.is_read_only() {
-            return read(&record.state, request).is_ok_and(|it| it == *response)
-                || is_time_after_a_loss(request, response, record, history);
+            return read(&record.state, request).is_ok_and(|it| it == *response);
         }
         let outcome = serially(request, &record.state);
         matches!(outcome, Outcome::Read { response: it, .. } if it == *response)

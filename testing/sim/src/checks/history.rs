@@ -279,11 +279,6 @@ impl History {
         !news.is_empty()
     }
 
-    /// The losses that any node has reported.
-    pub fn reported_losses(&self) -> &[Loss] {
-        &self.reported
-    }
-
     pub fn note_tidemark(&mut self, tidemark: Index) {
         self.tidemark = self.tidemark.max(tidemark);
     }

@@ -15,6 +15,7 @@ use tidemark_kv::{
     Request, Response, Span, Table, Visible, attachment_key, read_within,
 };
 use tidemark_log::{Index, Position};
+use tidemark_replica::Identity;
 
 use super::history::{History, Record};
 use crate::agenda::{SECOND, Time};
@@ -36,6 +37,8 @@ pub struct LeaseChecker {
     leases: BTreeMap<i64, Lease>,
     /// When the last grant or renewal was made.
     pub last_started_at: Time,
+    /// For each machine, each change in how far it has known writes to be lost, oldest first.
+    known_losses: BTreeMap<usize, Vec<(Time, Index)>>,
 }
 
 impl LeaseChecker {
@@ -43,6 +46,37 @@ impl LeaseChecker {
         if let Command::Revoke(Revoke { id, .. }) | Command::Close(Close { id, .. }) = command {
             self.leases.entry(*id).or_default().is_given_up = true;
         }
+    }
+
+    pub fn note_known_losses(&mut self, machine: usize, identity: &Identity, now: Time) {
+        let losses = identity.losses.iter().chain(identity.membership.losses.iter());
+        let through = losses.map(|loss| loss.through).max().unwrap_or_default();
+        let changes = self.known_losses.entry(machine).or_default();
+        if changes.last().is_none_or(|(_, last)| *last != through) {
+            changes.push((now, through));
+        }
+    }
+
+    /// Whether this is the time that a lease has in `record`, given the losses that the node has known of at
+    /// some moment since `began`. A loss restarts every lease, even before a state has noted it. Without a
+    /// `machine`, the call was forwarded, and any node may have served it.
+    pub fn is_time_to_live(
+        &self,
+        (request, response): (&Request, &Response),
+        record: &Record,
+        machine: Option<usize>,
+        began: Time,
+    ) -> bool {
+        let nodes = self.known_losses.iter().filter(|(it, _)| machine.is_none_or(|at| at == **it));
+        let mut known = nodes.flat_map(|(_, changes)| {
+            &changes[changes.partition_point(|(since, _)| *since < began).saturating_sub(1)..]
+        });
+        known.any(|&(_, lost_through)| {
+            let time = LeaderTime { lost_through, ..LeaderTime::default() };
+            let context = Context { time, ..Context::default() };
+            read_within(&record.state, request, context, &Meter::new(Cost::UNLIMITED))
+                .is_ok_and(|it| it == *response)
+        })
     }
 
     pub fn check_commit(&mut self, record: &Record, history: &History) -> Checked {
@@ -144,22 +178,6 @@ pub fn changes_leases(command: &Command) -> bool {
         command,
         Command::Grant(_) | Command::Renew(_) | Command::Revoke(_) | Command::Close(_)
     )
-}
-
-/// Whether this is the time that a lease has in `record`, given a reported loss that its state has yet to note.
-pub fn is_time_after_a_loss(
-    request: &Request,
-    response: &Response,
-    record: &Record,
-    history: &History,
-) -> bool {
-    matches!(request.body(), Request::Command(Command::TimeToLive(_)))
-        && history.reported_losses().iter().any(|loss| {
-            let time = LeaderTime { lost_through: loss.through, ..LeaderTime::default() };
-            let context = Context { time, ..Context::default() };
-            read_within(&record.state, request, context, &Meter::new(Cost::UNLIMITED))
-                .is_ok_and(|it| it == *response)
-        })
 }
 
 /// The ids of a state's leases.

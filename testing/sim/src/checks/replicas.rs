@@ -110,6 +110,7 @@ impl ReplicaChecker<'_> {
         if process.applier.state.has_diverged {
             self.disks[machine].note_state_diverged();
         }
+        self.calls.leases.note_known_losses(machine, process.core.replica().identity(), self.now);
         let now = ReplicaSummary::of(process.core.replica());
         let before = std::mem::replace(&mut process.seen, now.clone());
         if now == before {
