@@ -1,6 +1,7 @@
 //! The benchmark's checks, against real servers that we did not write: they pass a cluster that is
 //! right, and fail one that is wrong.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
@@ -25,9 +26,22 @@ fn etcd(nodes: usize) -> (Cluster, TempDir) {
     (cluster, dir)
 }
 
+/// The load lasts until it is stopped. One of fixed length can pass while etcd waits for a busy disk.
 fn start(endpoints: &[String], flags: &str) -> Load {
-    let flags = format!("--endpoints {} --rate 500 --seconds 2 {flags}", endpoints.join(","));
+    let flags = format!("--endpoints {} --rate 500 --seconds 300 {flags}", endpoints.join(","));
     Load::start(&Plan::from_flags(&flags).unwrap()).unwrap()
+}
+
+/// Waits until so many more writes have been acknowledged.
+fn await_writes(load: &Load, count: u32) {
+    let (began, mut by_second) = (load.elapsed(), BTreeMap::new());
+    while by_second.values().sum::<f64>() < count.into() {
+        assert!(load.elapsed() < began + Duration::from_mins(2), "too few writes: {by_second:?}");
+        std::thread::sleep(Duration::from_millis(50));
+        if let Some(second) = load.last_second().filter(|it| it.at_s >= began.as_secs_f64()) {
+            by_second.insert(second.at_s as u64, second.acknowledged_per_second);
+        }
+    }
 }
 
 #[test]
@@ -37,8 +51,10 @@ fn every_kind_of_traffic_passes_on_a_cluster_that_loses_a_node() {
         &cluster.endpoints(),
         "--scans 0.2 --contention 0.5 --big 0.01 --burst 3 --cold-keys 200 --preload 200",
     );
-    std::thread::sleep(Duration::from_secs(1));
+    await_writes(&load, 500);
     cluster.kill(0);
+    await_writes(&load, 500);
+    load.stop();
     let report = load.finish().unwrap();
     report.ensure_correct().unwrap();
     assert!(report.read_back > 200, "{report}");
@@ -48,7 +64,10 @@ fn every_kind_of_traffic_passes_on_a_cluster_that_loses_a_node() {
 fn split_brain_is_caught() {
     let halves = [etcd(1), etcd(1)];
     let endpoints = halves.each_ref().map(|(half, _)| half.endpoints().remove(0));
-    let report = start(&endpoints, "--read-back 0").finish().unwrap();
+    let load = start(&endpoints, "--read-back 0");
+    await_writes(&load, 1000);
+    load.stop();
+    let report = load.finish().unwrap();
     assert!(report.wrong_answers > 0, "{report}");
 }
 
@@ -57,7 +76,8 @@ fn keys_lost_after_their_acknowledgement_are_caught_by_the_read_back() {
     let (cluster, _dir) = etcd(1);
     let endpoints = cluster.endpoints();
     let load = start(&endpoints, "--reads 0 --contention 0");
-    std::thread::sleep(Duration::from_secs(2));
+    await_writes(&load, 1000);
+    load.stop();
     let a_sixteenth = pb::DeleteRangeRequest {
         key: "bench/0".into(),
         range_end: "bench/1".into(),
