@@ -127,7 +127,14 @@ def copy_sells_twice(rig):
     stop(clones[1:])
     if not rig.armed:
         serving(restart([clones[0].among(clones[:1])]))
-    sold = sell(serving(vouch_for(rig, start([a, b, c])))[0], 70)
+    three = start([a, b, c])
+    if not until(lambda: all(n.serves() for n in three), 10):
+        print("they wait:", [n.http("/readyz") for n in three])
+        def serve_or_ask() -> bool:
+            return all(n.serves() for n in three) or any("so one voter more than a majority" in n.http("/readyz")[1] for n in three)
+        require(until(serve_or_ask, 30), lambda: f"A, B and C neither serve nor ask to be vouched for: {[n.says() for n in three]}")
+        vouch_for(rig, three)
+    sold = sell(serving(three)[0], 70)
     stop([a, b, c], signal.SIGTERM)
     d.start()
     time.sleep(3)
