@@ -36,6 +36,21 @@ A watch with both `prev_kv` and `progress_notify` that loses its right is now to
 
 `restored-cluster-shrinks-and-never-serves` takes a timeout for a refusal, so it proves nothing.
 
+### What has been restored since
+
+| Test | What it requires now | How that was checked |
+|---|---|---|
+| `many-keys-through-faults`, and every other case | A panic or differing rows fail the case, even in a set-up that ends in an error | A planted panic in a first set-up passed before, and fails now |
+| `tools-members*` | The operator helps only if every awaited node is down | The seeds 453420874 and 480655278 pass, with three such waits |
+| `is_time_after_a_loss`, now `is_time_to_live` | The time must follow from the losses that the node knew of during the call. For a forwarded call, any node's count | 4,000 seeds pass. With reads that ignore losses, seed 75980 fails |
+| `copy-of-new-member-sells-twice` | The operator vouches only once a node's status asks for it | Its disguised twin, which reaches that step, passes |
+| `etcd-differential` | Tidemark gets every request. One that could crash etcd is kept from etcd only if Tidemark refuses it with "key not found" | A run had five such requests, and compared three |
+
+`serve_without_a_minority` is as weak as before. A narrower excuse, for only the last change of the voters, did not hold at the end of the open bug's own scenario. That was not traced, and the change was withdrawn.
+
+`staging-volume-stops-production` showed its bug in 11 runs of 12, and for a tester in one of three. It has moved to `lists/timing`.
+The other 29 expected failures of CI each failed for their reason at the first set-up. The 25 that were still open did so in a second run too.
+
 ## What has not been checked
 
 - `make faults-peak` passed in both modes only on the server of 49a78895. No tester's threads polled for long.

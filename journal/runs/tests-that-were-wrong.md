@@ -932,6 +932,12 @@ Both were corrected by their author before they were first committed.
 
 `witness-without-log-trimmed` is unchanged. Its error's words were not kept either, and it passed 11 runs at load averages of up to 130.
 
+## The benchmark's tests against etcd
+
+| Test | What was wrong | Its replacement |
+|---|---|---|
+| `every_kind_of_traffic_passes_on_a_cluster_that_loses_a_node`, and the two others in its file | Each load lasted 2 s, which can pass while etcd waits for a busy disk. With etcd paused for 6 s, all three failed | Each load lasts until 1,000 writes are acknowledged, and all three pass with that pause. The first now also requires 500 of those after the kill |
+
 ## The peak run
 
 | Test | What was wrong | Its replacement |
