@@ -294,13 +294,13 @@ fn stay_in_cluster_of_state(identity: &mut Identity, state: &StateFound) {
     }
 }
 
-/// A strict node that has lost its log still knows who opened the last term of its state.
+/// A node that has lost its log still knows who opened the last term of its state.
 ///
 /// E has the only copies of some sales, and loses its log. A majority that was rolled back leads that term
 /// again. If E had nothing to compare, it would take their entries or their state, and tell nobody.
 fn recall_opening(identity: &mut Identity, state: &StateFound) {
     mutant!(ForgetOpeningWithLog => return);
-    if let Some(opening) = state.opening.filter(|_| identity.mode() == Some(Mode::Strict)) {
+    if let Some(opening) = state.opening.filter(|_| identity.mode().is_some()) {
         if identity.openings.get(opening.term) == Some(opening.hash) {
             identity.history.commit_pending(&identity.pending_terms, state.applied);
         }

@@ -73,6 +73,8 @@ macro_rules! histories {
             GiveWayAtFork,
             /// A leader halts for a fork that a replacement disk has brought along.
             HaltForStandIn,
+            /// A relaxed node does not record who opened each term.
+            NoOpeningsIfRelaxed,
             /// A node does not compare its record of terms with that of a disk which has given up its id.
             IgnoreRecordOfUnseated,
             /// A leader goes on although a member has more entries of its term than it has itself.

@@ -63,10 +63,13 @@ fn note_pending_memberships(cx: &mut Context, entries: &[Entry]) {
 
 fn note_openings(cx: &mut Context, entries: &[Entry]) {
     let is_strict = cx.mode() == Mode::Strict;
-    for entry in entries.iter().filter(|entry| is_strict && entry.kind == Kind::Empty as u8) {
+    mutant!(NoOpeningsIfRelaxed => if !is_strict { return });
+    for entry in entries.iter().filter(|entry| entry.kind == Kind::Empty as u8) {
         cx.identity.openings.note(entry.term, link::hash_of(entry));
-        cx.identity.pending_terms = cx.identity.history.pending_in(cx.raft.log().terms());
-        cx.request_save(Urgency::Prompt);
+        if is_strict {
+            cx.identity.pending_terms = cx.identity.history.pending_in(cx.raft.log().terms());
+        }
+        cx.request_save(if is_strict { Urgency::Prompt } else { Urgency::Lazy });
     }
 }
 

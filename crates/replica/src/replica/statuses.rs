@@ -359,9 +359,7 @@ impl Replica {
             return self.handle_contradiction(how);
         }
         let committed = self.committed();
-        if directive.history.contradicts(committed)
-            || directive.openings.differ_in(&self.cx.identity.openings, committed.term)
-        {
+        if history_exchange::is_contradicted(&self.cx, directive, committed) {
             let how = format!(
                 "it holds {committed} as committed, and the leader had another entry there"
             );

@@ -4,7 +4,7 @@
 //! each status says where its sender's record starts, and a member whose own starts earlier sends it. A disk
 //! that has given up its id always does, so that the members can tell whether it has another history.
 
-use tidemark_log::Position;
+use tidemark_log::{Mode, Position};
 use tidemark_mutant::mutant;
 
 use crate::ids::Name;
@@ -22,6 +22,25 @@ pub(crate) fn news_for(cx: &Context, to: &Name) -> RecordNews {
         start: history.start(),
         is_full: history.is_full(),
         record: (is_wanted || is_unseated).then(|| (history.clone(), openings.clone())),
+    }
+}
+
+/// Whether the leader's record shows that it had another entry than this node's last `committed` one.
+///
+/// A relaxed cluster may lose what has committed, so its record has only who opened each term. X holds sales of term 3,
+/// and the others are rolled back and open term 3 again. If X took their state, it would erase the only copy.
+pub(crate) fn is_contradicted(
+    cx: &Context,
+    directive: &LeaderDirective,
+    committed: Position,
+) -> bool {
+    let (theirs, ours) = (&directive.openings, &cx.identity.openings);
+    match cx.mode() {
+        Mode::Strict => {
+            directive.history.contradicts(committed) || theirs.differ_in(ours, committed.term)
+        }
+        // Its commit index starts afresh at each start.
+        Mode::Relaxed => theirs.differ_through(ours, committed.max(cx.identity.committed).term),
     }
 }
 

@@ -180,6 +180,11 @@ impl Openings {
         mutant!(TrustRepeatedTerm => return false);
         self.get(term).zip(other.get(term)).is_some_and(|(ours, theirs)| ours != theirs)
     }
+
+    /// Whether they [differ](Self::differ_in) in `last` or any earlier term.
+    pub fn differ_through(&self, other: &Self, last: Term) -> bool {
+        self.0.iter().any(|&(term, _)| term <= last && self.differ_in(other, term))
+    }
 }
 
 /// What a status says about its sender's record.

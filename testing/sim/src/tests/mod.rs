@@ -30,6 +30,7 @@ mod reboots;
 mod recovery;
 mod regressions;
 mod rehearsals;
+mod relaxed_witnesses;
 mod restores;
 mod rights;
 mod scenario;
