@@ -29,7 +29,8 @@ def wrong_counts(rig: Rig, does_wrong_node_lead: bool) -> str:
     hashes = {insist(node.etcd.call, "Maintenance/HashKV", encode((1, at)), 20).one(2) for node in serving(nodes)}
     premise(len(hashes) == 1, "version 0.1 has missed other rows too")
     upgrade(nodes, nodes)
-    control(rig.attempt("upgrade", "finish", "--endpoints", nodes[0].address) or differing_rows(nodes[0]), "the upgrade was not finished")
+    status, words = rig.tool("upgrade", "finish", "--endpoints", nodes[0].address)
+    control(status == 0 or "rows differ" in words, f"the upgrade was not finished: {words}")
     serving(restart(nodes))
     if any(map(differing_rows, nodes)):
         return "the alarm was raised"
