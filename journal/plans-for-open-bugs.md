@@ -1,6 +1,6 @@
 # Plans for open bugs
 
-These notes are model-labelled. They come from reading the code, and are untried unless they say otherwise. [KNOWN-ISSUES.md](../KNOWN-ISSUES.md) has the bugs.
+These notes are model-labelled. They come from reading the code, and are untried unless they say otherwise. [the known issues](../README.md#known-issues) has the bugs.
 
 ## Healing
 

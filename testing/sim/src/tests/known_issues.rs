@@ -1,6 +1,6 @@
 //! The bugs that are still open. Each test requires a promise, and is expected to fail.
 //!
-//! When one is fixed, move its test to where it belongs, and remove it from KNOWN-ISSUES.md.
+//! When one is fixed, move its test to where it belongs, and remove it from README.md.
 
 use tidemark_log::Mode::Strict;
 

@@ -300,7 +300,7 @@ fn emptied_member_elects_nobody_with_a_founder_that_has_no_entry() {
     assert_heals(&mut cluster);
 }
 
-/// This is an open bug, which KNOWN-ISSUES.md describes.
+/// This is an open bug, which README.md describes.
 #[test]
 #[should_panic(expected = "the abandoned copy has helped to elect a leader")]
 fn copy_elects_nobody_after_its_move_was_undone() {
