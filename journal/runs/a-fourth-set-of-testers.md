@@ -11,6 +11,7 @@ All verdicts are model-labelled. The testers wrote none of the code. The first t
 | The documents | [A second holder reported too small a loss](../bugs/a-seed-hid-another-history.md). Fixed | The upgrade from version 0.1, back, and on, with TLS and users |
 | Nine early fixes | Nothing, in a shortened run | Seven were run, and two only read |
 | Eight later fixes | Nothing, but it only read them and reran seven cases | |
+| The adapters' fix f7e31e6c | A regression, which is open: a restarted openraft member with a gate follows nobody beside members of version 0.1, which give no testimony | 24 rounds of moves, in a shortened run |
 
 ## Remedies that were tried
 
@@ -27,9 +28,19 @@ All cases ran on 3bdd4b09, on a busy machine. The run **failed**: 808 passed, 50
 | `staging-volume-live-5-disguised` | A known issue, which was missing from its list |
 | `stateless-witness-slow-read` | Its set-up failed. Not traced |
 
+On the final code, b8c2739f, it was stopped after 445 cases, to leave the machine to `make test`, which passed. Of those cases, 427 passed, nine failed as expected, and five were skipped. These four were not traced.
+
+| Case | What happened |
+|---|---|
+| `tools-damage-sole` | With the seed 380040535, one outcome was `WORSE` |
+| `tools-damage-started` | It failed with the seed 323351420 |
+| `overload-sticks-on-very-slow-disks` | 36% of the writes were still refused 30 to 40 s after an outage |
+| `return-misses-changed-rows` | Its set-up failed |
+
 ## What has not been checked
 
-- `make outside`, `make faults-peak` and `make fleet` did not run on the final code. `make faults-peak` last passed on 49a78895.
+- The relaxed record of openings was only read. Its reader suspects that a stale opening could make a sound node set its data aside, and that 5e786ad8 could refuse deletes that would free room.
+- The rolling upgrade from version 0.1, new seeds of the simulator, `make faults-peak` and `make fleet` did not run on the final code. `make faults-peak` last passed on 49a78895.
 - The cost of the fixes after 88982b9f was not measured. One of them hashes each row in memory, and another reads on the thread that applies.
 - Nobody attacked 3bdd4b09, 77f6ffd2, e8408f1f, 9b597927, c0ff2bb0, f5d60977, ae663644, 4b779942 or 5e786ad8.
 - The new rules on forks and records are in the simulator, and not in the model.
