@@ -222,6 +222,30 @@ async fn a_call_that_was_given_up_does_not_delete_the_key_that_a_mutex_has_adopt
     assert_eq!(client.get(key, None).await.unwrap().count(), 1);
 }
 
+/// Go's election joins as its mutex does, and proclaims its value if the key has another. It too would win without its key.
+#[tokio::test]
+async fn a_campaign_that_was_given_up_does_not_delete_the_key_that_an_election_has_adopted() {
+    for proclaims in [false, true] {
+        let mut cluster = Cluster::start(3, STEADY).await;
+        let (leader, follower) = (cluster.leader().await, cluster.follower().await);
+        let mut client = cluster.nodes[leader].connect().await;
+        lock(&client, grant(&client).await).await.unwrap().unwrap();
+        let (lease, mut candidate) =
+            (grant(&client).await, cluster.nodes[follower].connect().await);
+        let given_up = tokio::spawn(async move { candidate.campaign("berth", "old", lease).await });
+        await_waiters(&cluster.nodes[follower], 1).await;
+
+        let key = &format!("berth/{lease:x}")[..];
+        assert!(!client.txn(join_as_mutex(key, lease)).await.unwrap().succeeded());
+        if proclaims {
+            client.put(key, "new", Some(PutOptions::new().with_lease(lease))).await.unwrap();
+        }
+        cluster.nodes[follower].stop().await;
+        given_up.await.unwrap().unwrap_err();
+        assert_eq!(client.get(key, None).await.unwrap().count(), 1);
+    }
+}
+
 /// The mutex of Go's client 3.4 would win without its key.
 #[tokio::test]
 async fn a_late_call_that_times_out_leaves_the_key_of_a_waiting_mutex() {

@@ -46,8 +46,15 @@ pub(super) async fn acquire(
         lease = session.call::<pb::LeaseGrantResponse>(Request::Command(request)).await?.0.id;
     }
     let place = LeaderKey { key: contender_key(&name, lease).into(), name, rev: 0, lease };
-    let mut contender =
-        Contender { session, place, value, owned_at: None, joined_at: 0, unwritten_through: None };
+    let mut contender = Contender {
+        sees_adoptions: session.is_upgraded(),
+        session,
+        place,
+        value,
+        owned_at: None,
+        joined_at: 0,
+        unwritten_through: None,
+    };
     match contender.win().await {
         Ok(header) => Ok((contender.place, header)),
         Err(Failure::Refused(Refusal::LeaseNotFound)) if contender.has_joined() => {
@@ -69,6 +76,11 @@ struct Contender<'a> {
     joined_at: i64,
     /// The revision of its last look at the key, unless that had been written since it joined.
     unwritten_through: Option<i64>,
+    /// Whether every adoption since the call began has written the key. Under a leader of version 0.1, none does.
+    ///
+    /// Go's election adopts the key under such a leader, and proclaims its own value. After the upgrade, that one write
+    /// would pass for a retry's. The key would be withdrawn, and that election would win without it.
+    sees_adoptions: bool,
 }
 
 /// How a call has entered the queue.
@@ -269,8 +281,7 @@ impl Contender<'_> {
             self.unwritten_through = (own.mod_revision == self.joined_at).then(|| revision(&seen));
             if let Some(previous) = row(&seen, 1) {
                 has_waited = true;
-                // Under a leader of version 0.1, an adoption writes nothing.
-                if self.session.is_upgraded() {
+                if self.sees_adoptions {
                     self.session.undo_on_failure(self.withdrawal(Some(previous)));
                 }
                 let deletion = |row: &KeyValue| deletion_after(revision(&seen), &row.key);
