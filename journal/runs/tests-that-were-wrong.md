@@ -987,3 +987,4 @@ Each planted bug was in a build that was never committed.
 | `full-btrfs` | Nothing installed `mkfs.btrfs`. | `run` does, and the case passes. |
 | The two tests `a_proxys_watch_*` of rights | Their client was no proxy, so they required a false "compacted" for a direct one, and a refusal from revision 1 that the proxy drops. | They send the proxy's user agent and probe, and require "compacted" from any start. A new test has the direct client. | Not yet checked by another. |
 | `heavy-renewals-on-taken-disks` | Its pattern in `lists/timing` matched only one of the two endings of its known bug. | The pattern matches both. The case is unchanged. |
+| `anonymous-init-silences-audit` | It counted only lines on `Init` with `outcome=done`, which no longer exist. | It counts every line on `Init`. |

@@ -65,6 +65,34 @@ async fn the_audit_log_has_one_init_and_each_backup_at_any_log_level() {
     assert_eq!(node.messages().matches("what=Init").count(), 1);
 }
 
+/// The first node is asked while the second is down, and `init` then goes on through the second alone.
+#[tokio::test]
+async fn the_audit_log_names_who_asked_for_the_cluster_and_nobody_who_repeats_that() {
+    let mut cluster = Cluster::plan(2, "127.0.0.1", "--election-timeout 2s");
+    let request = own::InitRequest { token: 7, ..Default::default() };
+    let ask = async |node: &Node| {
+        let reply = Client::new(&node.client).call::<own::InitReply>(own::INIT, &request).await;
+        reply.map(|it| it.waiting).map_err(|why| why.to_string())
+    };
+    let create_through = async |node: &Node| {
+        eventually("the cluster", async || ask(node).await?.map_or(Ok(()), Err)).await;
+    };
+    cluster.nodes[0].start();
+    eventually("the first node", async || ask(&cluster.nodes[0]).await).await.unwrap();
+    cluster.nodes[1].start();
+    create_through(&cluster.nodes[1]).await;
+    cluster.leader().await;
+    let node = &cluster.nodes[0];
+    let lines_up_to = async |role| {
+        node.connect().await.role_add(role).await.unwrap();
+        node.await_message(&format!("RoleAdd role {role:?}")).await;
+        node.messages().matches("what=Init").count()
+    };
+    let before = lines_up_to("before").await;
+    create_through(node).await;
+    assert_eq!((before, lines_up_to("after").await), (1, 1));
+}
+
 #[tokio::test]
 async fn the_audit_log_has_the_denials_of_a_certificate_without_a_user() {
     let (mut cluster, certificates) = (Cluster::start(1, "").await, Certificates::new());

@@ -55,6 +55,11 @@ pub(super) fn note_change<T>(who: &Requester, what: impl Display, outcome: &Resu
     note_in(&CHANGES, who, what, outcome.as_ref().map(|_| "done"));
 }
 
+/// Logs a request whose outcome this node cannot tell.
+pub(super) fn note_request(who: &Requester, what: impl Display) {
+    note(&UNKNOWN, who, what, "requested");
+}
+
 fn note_in(limit: &LogLimit, who: &Requester, what: impl Display, outcome: Result<&str, &Failure>) {
     match outcome {
         Ok(done) => note(limit, who, what, done),

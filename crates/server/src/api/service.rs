@@ -1,7 +1,7 @@
 //! What the gRPC services share: the way to the driver, and the state of watches and backups.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use tidemark_core::{Allowance, NewCall, Operation};
@@ -40,8 +40,8 @@ pub(super) struct Service {
     long_ranges: Arc<LongRanges>,
     pub(super) renewals: Renewals,
     pub(super) passwords: Passwords,
-    /// Whether an `Init` has found this node without a cluster, and none has succeeded since.
-    pub(super) is_founding: AtomicBool,
+    /// The token of the last `Init` that found this node without a cluster, or zero.
+    pub(super) logged_init_token: AtomicU32,
     /// The turns of backups' calls. Their replies cannot be refused, so all of them must fit the budget.
     pub(super) backups: Arc<Semaphore>,
     /// One `HashKV` reads the state at a time.
@@ -82,7 +82,7 @@ impl Service {
         Self {
             budget,
             leases: LeaseCount::default(),
-            is_founding: false.into(),
+            logged_init_token: 0.into(),
             passwords: Passwords::start(&aside),
             renewals: Renewals::start(Arc::clone(&backend), &aside),
             watches: WatchHub::start(

@@ -44,15 +44,16 @@ async fn init(
     let request =
         tidemark_replica::InitRequest { token, unused_index, from_seed: request.from_seed };
     let (backend, init) = (&service.backend, Operation::Init(request));
-    service.is_founding.fetch_or(!backend.status.membership().is_established(), Relaxed);
-    let outcome =
-        backend.post(Backend::itself().connection(), init.clone(), Terms::default()).await;
+    // Anybody can repeat the call that created the cluster, which changes nothing. And the call that does create it
+    // is only told to wait. So the line is for the request, and is written once for each run of `init`.
+    if backend.status.membership().cluster.is_none()
+        && service.logged_init_token.swap(token.0, Relaxed) != token.0
+    {
+        audit::note_request(&who, format_args!("{init:?}"));
+    }
+    let outcome = backend.post(Backend::itself().connection(), init, Terms::default()).await;
     if let Ok(Reply::Members(membership)) = &outcome {
         backend.status.note_membership(membership);
-        // Anybody can repeat the call that created the cluster, which changes nothing.
-        if service.is_founding.swap(false, Relaxed) {
-            audit::note_change(&who, format_args!("{init:?}"), &outcome);
-        }
     }
     match outcome {
         Ok(_) => Ok(own::InitReply { waiting: None }),
