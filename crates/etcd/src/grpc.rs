@@ -12,6 +12,8 @@ pub const TOKEN_KEY: &str = "token";
 pub const CONTENT_TYPE: &str = "application/grpc";
 
 const PREFIX_BYTES: usize = 5;
+/// The largest frame whose buffer a [`Deframer`] uses again.
+const KEPT_BYTES_MAX: usize = 64 << 10;
 
 /// Whether a request's `content-type` says that it is gRPC with protobuf messages.
 pub fn is_content_type(value: &[u8]) -> bool {
@@ -97,6 +99,10 @@ impl Deframer {
         } else {
             self.joined.split_to(frame_bytes).freeze()
         };
+        // An idle stream would keep the buffer of its largest message.
+        if frame_bytes > KEPT_BYTES_MAX.max(self.joined.len()) {
+            self.joined = BytesMut::from(&self.joined[..]);
+        }
         frame.advance(PREFIX_BYTES);
         Ok(Some(frame))
     }
@@ -119,6 +125,15 @@ impl Deframer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_deframer_lets_go_of_the_buffer_of_a_large_message() {
+        let stream = [encode(&vec![7_u8; 1 << 20]), encode(&7_u32)].concat();
+        let mut deframer = Deframer::new(usize::MAX);
+        stream.chunks(1000).for_each(|chunk| deframer.push(Bytes::copy_from_slice(chunk)));
+        assert!(deframer.pop().unwrap().unwrap().is_unique());
+        assert_eq!(deframer.pop().unwrap().unwrap(), [8, 7][..]);
+    }
     use crate::pb::PutRequest;
 
     #[test]

@@ -45,6 +45,21 @@ async fn assert_sees(stream: &mut WatchStream, cluster: &Cluster, from: i64) {
     }
 }
 
+/// etcd's gRPC proxy puts all its clients' watches on one stream, and would not tell them of its end.
+#[tokio::test]
+async fn a_watch_with_bounds_as_long_as_etcd_takes_is_served_beside_the_others_of_its_stream() {
+    let cluster = Cluster::start(1, "").await;
+    let mut stream = watch(&cluster.nodes[0], "slot", WatchOptions::new()).await;
+    let [start, end] = ["a", "z"].map(|letter| letter.repeat((1 << 20) - 100));
+    stream.watch(start, Some(WatchOptions::new().with_range(end))).await.unwrap();
+    let created = next(&mut stream).await;
+    assert!(created.created() && !created.canceled(), "{created:?}");
+    cluster.nodes[0].connect().await.put("slot", "sold", None).await.unwrap();
+    let [first, second] = [next(&mut stream).await, next(&mut stream).await];
+    assert_ne!(first.watch_id(), second.watch_id());
+    assert_eq!((first.events().len(), second.events().len()), (1, 1));
+}
+
 #[tokio::test]
 async fn a_watch_replays_the_past_and_follows_the_present_across_an_election() {
     let mut cluster = Cluster::start(3, "").await;

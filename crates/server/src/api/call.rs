@@ -241,6 +241,11 @@ impl Call {
         Ok(())
     }
 
+    /// Whether the client has cancelled the call, or closed its connection.
+    pub(super) fn is_abandoned(&mut self) -> bool {
+        self.responder.is_abandoned(Waker::noop())
+    }
+
     /// Call this before anything is done that the call's client must not cause twice.
     pub(super) fn note_may_take_effect(&mut self) {
         self.responder.respond.if_dropped = IfDropped::OutcomeUnknown;
@@ -276,8 +281,7 @@ impl Call {
     /// Begins an answer of many messages.
     pub(super) fn into_stream(self) -> Option<(Requests, Replies)> {
         let replies = self.responder.into_replies()?;
-        let deframer = Deframer::new(super::decode::SMALL_BYTES_MAX);
-        Some((Requests { deframer, ..self.requests }, replies))
+        Some((self.requests.up_to(super::decode::SMALL_BYTES_MAX), replies))
     }
 }
 
@@ -356,6 +360,11 @@ enum Body {
 }
 
 impl Requests {
+    /// Sets the limit on the size of a message. Whatever has arrived and has not been taken is dropped.
+    pub(super) fn up_to(self, message_bytes_max: usize) -> Self {
+        Self { deframer: Deframer::new(message_bytes_max), ..self }
+    }
+
     /// The next message, or `None` after the last. What arrives is added to `charge`. It is safe to
     /// cancel this and call it again.
     pub(super) async fn next(&mut self, charge: &mut Charge) -> Result<Option<Bytes>, Failure> {

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use prost::Message;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use tidemark_core::Failure;
-use tidemark_etcd::pb::TxnRequest;
+use tidemark_etcd::pb::watch_create_request::FilterType;
+use tidemark_etcd::pb::watch_request::RequestUnion;
+use tidemark_etcd::pb::{TxnRequest, WatchRequest};
 use tidemark_kv::Refusal;
 
 /// Compares and operations in one transaction, at all depths. etcd allows 128 in a list.
@@ -15,6 +17,10 @@ const TXN_PARTS_MAX: usize = 4096;
 /// Each level of nesting is two of protobuf's, of which prost allows 100.
 const TXN_DEPTH_MAX: usize = 48;
 pub(super) const SMALL_BYTES_MAX: usize = 64 << 10;
+/// What etcd takes: its largest request, and 512 KiB for gRPC. Its Go client sends no more.
+///
+/// A larger message ends its stream. etcd's gRPC proxy shares that among its clients, and tells none of them.
+pub(super) const WATCH_BYTES_MAX: usize = super::REQUEST_BYTES_MAX + (512 << 10);
 
 /// Decodes a message without repeated fields, which is no larger once decoded.
 pub(super) fn flat<M: Message + Default>(bytes: Bytes) -> Result<M, Failure> {
@@ -24,6 +30,16 @@ pub(super) fn flat<M: Message + Default>(bytes: Bytes) -> Result<M, Failure> {
 /// Decodes a message that has repeated fields, but no reason to be large.
 pub(super) fn small<M: Message + Default>(bytes: Bytes) -> Result<M, Failure> {
     if bytes.len() > SMALL_BYTES_MAX { Err(Failure::TooLarge) } else { flat(bytes) }
+}
+
+/// Decodes a request on a stream of watches. Its filters take four times their size, so only one of each is kept.
+pub(super) fn watch(bytes: Bytes) -> Result<Option<RequestUnion>, Failure> {
+    let WatchRequest { mut request_union } = flat(bytes)?;
+    if let Some(RequestUnion::CreateRequest(create)) = &mut request_union {
+        let known = [FilterType::Noput, FilterType::Nodelete].map(i32::from);
+        create.filters = known.into_iter().filter(|it| create.filters.contains(it)).collect();
+    }
+    Ok(request_union)
 }
 
 /// Decodes a transaction, after checking that it does not have too many parts.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidemark_core::Failure;
-use tidemark_etcd::pb;
 use tidemark_etcd::pb::watch_request::RequestUnion;
 
 use crate::api::budget::{Account, Charge, Pool};
@@ -48,7 +47,8 @@ pub(super) struct Asking<'a> {
 
 impl<'a> Asking<'a> {
     pub fn new(requests: Requests, hub: &'a WatchHub, account: &Arc<Account>) -> Self {
-        let (requests, arriving) = (Some(requests), account.empty(Pool::Calls));
+        let requests = Some(requests.up_to(decode::WATCH_BYTES_MAX));
+        let arriving = account.empty(Pool::Calls);
         Self { hub, requests, arriving, arrived: Vec::new(), reading: None, failure: None }
     }
 
@@ -99,8 +99,7 @@ impl<'a> Asking<'a> {
             Some(request) => {
                 let next = self.arriving.another();
                 let charge = std::mem::replace(&mut self.arriving, next);
-                let pb::WatchRequest { request_union } = decode::small(request)?;
-                self.arrived.extend(request_union.map(|request| (request, charge)));
+                self.arrived.extend(decode::watch(request)?.map(|request| (request, charge)));
             }
             None => self.requests = None,
         }
