@@ -6,7 +6,7 @@ import time
 from cases import case
 from cases.security import status_of
 from etcd import encode
-from rig import Node, Rig, control, each, insist, require, restart, serving
+from rig import Node, Rig, by_role, control, each, insist, require, restart, serving, until
 
 
 def add_users_with_long_roles(n: Node, count: int) -> list[str]:
@@ -45,3 +45,27 @@ def undeletable_role(rig: Rig) -> str:
     reply = n.etcd.call("Auth/RoleDelete", encode((1, roles[0])), 20)
     require(reply, f"the role is not deleted: {reply}")
     return "it was deleted"
+
+
+@case("given-up-deletion-takes-the-new-role")
+def recreated_role(rig: Rig) -> str:
+    """A follower deletes a role of 5,000 users in steps. It is paused midway, and the client cancels (disarmed: it is killed). The client
+    deletes the role at the leader, creates it again and grants it. The follower resumes, and must leave the new role alone."""
+    leader, follower, _ = by_role(rig.cluster(3))
+    users, role = [f"{i:01000}" for i in range(5000)], encode((1, "agent"))
+    def roles_of(user: str) -> bytes:
+        return insist(leader.etcd.call, "Auth/UserGet", encode((1, user))).one(2, b"")
+    def grant(user: str) -> None:
+        insist(leader.etcd.call, "Auth/UserGrantRole", encode((1, user), (2, "agent")))
+    insist(leader.etcd.call, "Auth/RoleAdd", role)
+    each(lambda user: insist(leader.etcd.call, "Auth/UserAdd", encode((1, user), (3, encode((1, 1))))) and grant(user), users)
+    first = follower.etcd.channel.unary_unary("/etcdserverpb.Auth/RoleDelete").future(role)
+    control(until(lambda: not roles_of(users[0]), 30, 0.001), "the steps have not begun")
+    follower.pause()
+    control(first.cancel(), "the first call has ended")
+    insist(leader.etcd.call, "Auth/RoleDelete", role, 120)
+    insist(leader.etcd.call, "Auth/RoleAdd", role)
+    grant(users[-1])
+    follower.resume() if rig.armed else follower.stop()
+    require(not until(lambda: not roles_of(users[-1]), 10), "the call that was given up has deleted the new role")
+    return "the new role stays"

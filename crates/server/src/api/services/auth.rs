@@ -11,6 +11,7 @@ use tidemark_kv::users::{Action, Change, GetLogin, GetRole, GetStatus, GetUser, 
 use tidemark_kv::{Command, Refusal, Request};
 
 use crate::api::audience::{Audience, by_majority};
+use crate::api::call::Call;
 use crate::api::handler::Handler;
 use crate::api::passwords::Attempt;
 use crate::api::requester::{Requester, issue_token};
@@ -55,7 +56,7 @@ pub(in crate::api) fn method(path: &str) -> Option<Handler> {
         method::ROLE_ADD => {
             change(|it: pb::AuthRoleAddRequest| Change::new(Action::RoleAdd, "", &it.name))
         }
-        method::ROLE_DELETE => Handler::unary_for(delete_role).taking_effect(),
+        method::ROLE_DELETE => Handler::new(serve_role_deletion).taking_effect(),
         method::ROLE_GRANT_PERMISSION => change(|it: pb::AuthRoleGrantPermissionRequest| {
             Change::new(Action::RoleGrantPermission, "", &it.name).with_permission(it.perm)
         }),
@@ -108,44 +109,61 @@ fn conclude(
     })
 }
 
+async fn serve_role_deletion(service: Arc<Service>, mut call: Call) {
+    match delete_role(&service, &mut call).await {
+        Ok(reply) => call.answer(&reply, &service.metrics),
+        Err(why) => call.fail(&why, &service.metrics),
+    }
+}
+
 /// The role's users lose it in the same entry. If their rows do not fit in one, it is first revoked from some of them.
-async fn delete_role(
-    service: Arc<Service>,
-    who: Requester,
-    pb::AuthRoleDeleteRequest { role }: pb::AuthRoleDeleteRequest,
-) -> Changed {
+async fn delete_role(service: &Service, call: &mut Call) -> Changed {
+    let pb::AuthRoleDeleteRequest { role } = call.request().await.and_then(decode::small)?;
+    let who = call.requester().clone();
     let send = |change| service.backend.command::<()>(&who, Command::ChangeUsers(change));
-    let is_too_large = |it: &Result<_, _>| *it == Err(Failure::Refused(Refusal::WriteTooLarge));
     let deletion = Change::new(Action::RoleDelete, "", &role);
     let mut outcome = send(deletion.clone()).await;
-    if is_too_large(&outcome) {
+    if outcome == Err(Refusal::WriteTooLarge.into()) {
         let policy = service.backend.store.policy();
         let users: Vec<_> = policy.users_with(&role).collect();
-        let in_steps = async {
-            for some in users.chunks(REVOCATIONS_PER_TRY) {
-                for user in some {
-                    match send(Change::new(Action::UserRevokeRole, user, &role)).await {
-                        Ok(_)
-                        | Err(Failure::Refused(Refusal::RoleNotGranted | Refusal::UserNotFound)) => {
-                        }
-                        Err(why) => return Err(why),
-                    }
-                }
-                let outcome = send(deletion.clone()).await;
-                if !is_too_large(&outcome) {
-                    return outcome;
-                }
-            }
-            Err(Refusal::WriteTooLarge.into())
-        };
-        outcome = in_steps.await.map_err(|why| {
-            let code = why.code();
-            Failure::OutcomeUnknown(format!(
-                "some users may have lost the role ({code:?}): delete it again"
-            ))
-        });
+        outcome =
+            delete_in_steps(&role, &users, send, || call.is_abandoned()).await.map_err(|why| {
+                let code = why.code();
+                Failure::OutcomeUnknown(format!(
+                    "some users may have lost the role ({code:?}): delete it again"
+                ))
+            });
     }
-    conclude(&service, &who, &format!("{deletion:?}"), outcome)
+    conclude(service, &who, &format!("{deletion:?}"), outcome)
+}
+
+/// Revokes a role from its `users` until its deletion fits in one entry. No step begins once the client has gone.
+///
+/// A client times out, deletes the role with a second call, and creates it again. If the first call went on, it would
+/// revoke and delete the new role.
+async fn delete_in_steps<T, F: Future<Output = Result<T, Failure>>>(
+    role: &str,
+    users: &[&str],
+    mut send: impl FnMut(Change) -> F,
+    mut is_abandoned: impl FnMut() -> bool,
+) -> Result<T, Failure> {
+    let mut step = |action, user| {
+        let sent = (!is_abandoned()).then(|| send(Change::new(action, user, role)));
+        sent.ok_or(Failure::Abandoned)
+    };
+    for some in users.chunks(REVOCATIONS_PER_TRY) {
+        for user in some {
+            match step(Action::UserRevokeRole, user)?.await {
+                Ok(_) | Err(Failure::Refused(Refusal::RoleNotGranted | Refusal::UserNotFound)) => {}
+                Err(why) => return Err(why),
+            }
+        }
+        match step(Action::RoleDelete, "")?.await {
+            Err(Failure::Refused(Refusal::WriteTooLarge)) => {}
+            outcome => return outcome,
+        }
+    }
+    Err(Refusal::WriteTooLarge.into())
 }
 
 async fn add_user(
@@ -212,4 +230,23 @@ async fn log_in(
     let token = token.ok_or(Refusal::LoginFailed)?;
     who.note_login(&token);
     Ok(pb::AuthenticateResponse { header: Some(service.header()), token })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_role_is_neither_revoked_nor_deleted_once_the_client_has_gone() {
+        // The third step is the deletion.
+        for steps_while_wanted in 0..3 {
+            let sent = Cell::new(0);
+            let send = |_| std::future::ready(Ok(sent.replace(sent.get() + 1)));
+            let is_abandoned = || sent.get() >= steps_while_wanted;
+            let outcome = delete_in_steps("agent", &["ada", "ben"], send, is_abandoned).await;
+            assert_eq!((outcome, sent.get()), (Err(Failure::Abandoned), steps_while_wanted));
+        }
+    }
 }
