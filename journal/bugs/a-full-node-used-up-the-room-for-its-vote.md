@@ -48,3 +48,8 @@ In the other run the two sound nodes served, but the full one had run out of roo
 **Still open** A backlog of overwrites, short values or deletes has few live bytes, and still passes. So do entries that arrive before the leader's answer. The case stays listed.
 
 `full-disk-last-stretch` once failed on a busy machine, where a node ran out of room. It passed in four more runs, on three builds, so we could not trace that.
+
+**Can it refuse deletes that would fit?** A reader suspected so, and we could not make it. By the code, the leader's figure is no strict lower bound: it spreads the bytes of a blob file evenly over that file's entries.
+So it is too high if the node has most of one file's values, and has missed many short entries before that file's last value. The error is less than one file, and the log's spare segments usually cover it.
+We gave a needed follower 2 to 3 MiB, no ballast and no spare segment, and let it miss 2,000 to 13,000 deletes behind 11 to 180 MB of values. In all eight variants it served a delete within 2.4 s, so the rule is unchanged.
+We did not confirm that any of them had such a file, although two ended the backlog with a value for that purpose.

@@ -85,3 +85,9 @@ Memory and those waits stay bounded, so a write still fails with "not applied" i
 
 The seeds 850103 to 850105, with `--rate 1000 --sizes churn`, once failed `leader-loss` because the runner gives their nodes buffers of only 64 MiB. All three now passed that scenario at a load average of 65
 on 32 cores, and failed it at one of 300, with no wrong answer.
+
+## One slow recovery on very slow disks
+
+`overload-sticks-on-very-slow-disks` once refused 8, 84, 54 and 36% of the writes in its four periods of 10 s. Two runs that passed refused 78, 10, 0 and 0%, and 79, 46, 14 and 0%.
+So the failed run was not stuck: it began to shed a period later, and then recovered at about the pace of the slower of those. The limit starts at 8 writes, and rises only as writes of about a second come back.
+This is read from those figures alone. We tried no fix, since each earlier change of the rule broke another load.
