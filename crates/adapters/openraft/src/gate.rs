@@ -11,8 +11,10 @@
 //! | Confirmed, once its own disk reaches the bound | Any leader | Any candidate | Yes |
 //!
 //! A member that has only restarted asks too, since it may be the original of a [moved](tidemark_log_member::moves)
-//! one. It is confirmed as soon as a majority rules that out.
+//! one. It is confirmed as soon as a majority rules that out. Meanwhile it takes part [on probation](crate::probation),
+//! and counts as rebooted once it meets the term of a move.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,10 +28,11 @@ use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::vote::{RaftLeaderId, RaftVote};
 use openraft::{Raft, RaftTypeConfig};
 use parking_lot::Mutex;
-use tidemark_log_member::generation;
+use tidemark_log_member::{generation, moves};
 use tokio::sync::watch;
 
 use crate::Start;
+use crate::probation::Probation;
 use crate::record::{term_of, term_of_leader};
 use crate::sign::Sign;
 use crate::succession::Succession;
@@ -49,6 +52,34 @@ struct State<C: RaftTypeConfig> {
     /// It outlasts a restart of the process, after which the runtime directory vouches for the log.
     unconfirmed: Sign,
     stored: Stored<C>,
+    /// The member was allowed to campaign before it was confirmed.
+    probation: Option<Probation<C>>,
+}
+
+impl<C: RaftTypeConfig> State<C> {
+    /// Whether the member has only restarted, and has neither seen a move nor ruled one out.
+    fn is_presumed_unmoved(&self) -> bool {
+        matches!(self.stage, Stage::Asking { is_vouched_for: true, .. })
+    }
+
+    /// Whether `term` may stem from a copy of this directory. If so, the member counts as rebooted from now on.
+    fn notices_move_in(&mut self, term: u64) -> bool {
+        let Stage::Asking { is_vouched_for, .. } = &mut self.stage else { return false };
+        let own_term = term_of_leader::<C>(self.stored.vote.as_ref());
+        if !moves::may_have_missed_one(own_term, term) {
+            return false;
+        }
+        *is_vouched_for = false;
+        self.probation.as_ref().inspect(|it| it.stop_campaigning());
+        true
+    }
+
+    fn note_caller(&mut self, vote: &VoteOf<C>) {
+        self.notices_move_in(term_of::<C>(vote));
+        if let Stage::Asking { caller, .. } = &mut self.stage {
+            *caller = Some(vote.leader_id().node_id().clone());
+        }
+    }
 }
 
 enum Stage<C: RaftTypeConfig> {
@@ -56,7 +87,7 @@ enum Stage<C: RaftTypeConfig> {
     Asking {
         heard: Testimonies<C>,
         caller: Option<C::NodeId>,
-        /// The runtime directory vouches for the log.
+        /// The runtime directory vouches for the log, and nothing has shown a move.
         is_vouched_for: bool,
     },
     /// It has accepted a loss, and has yet to ask the old members whether one of them has too.
@@ -97,7 +128,8 @@ impl<C: RaftTypeConfig> Gate<C> {
             let heard = Testimonies::new(if is_vouched_for { 0 } else { move_term });
             Stage::Asking { heard, caller: None, is_vouched_for }
         };
-        Self { state: Arc::new(Mutex::new(State { stage, unconfirmed, stored })), is_doubt_over }
+        let state = State { stage, unconfirmed, stored, probation: None };
+        Self { state: Arc::new(Mutex::new(state)), is_doubt_over }
     }
 
     pub(crate) fn succeed(&self, succession: Succession<C>) {
@@ -108,8 +140,34 @@ impl<C: RaftTypeConfig> Gate<C> {
         change(&mut self.state.lock().stored);
     }
 
-    /// Whether this member takes a full part: its disk is confirmed, and it is not in doubt.
+    /// The store calls this before it saves a vote. That may come from an answer, which passes no gate.
+    pub(crate) fn check_vote(&self, vote: &VoteOf<C>) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if state.notices_move_in(term_of::<C>(vote)) {
+            // With that term on its disk, the next start would not see that it has missed anything.
+            state.unconfirmed.leave().map_err(io::Error::other)?;
+        }
+        let is_confirmed = matches!(state.stage, Stage::Confirmed);
+        if !is_confirmed && state.probation.as_ref().is_some_and(|it| it.forbids(vote)) {
+            return Err(io::Error::other(format!(
+                "refusing to lead with {vote}, because a copy of this member may have run \
+                 elsewhere: start it again, and it will catch up first"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Whether this member takes a full part: it is not in doubt, and its disk is confirmed or it has only restarted.
+    ///
+    /// A restarted member that no majority has answered yet closes again if it learns of a move.
     pub fn is_open(&self) -> bool {
+        let state = self.state.lock();
+        let is_on_probation = state.is_presumed_unmoved() && state.probation.is_some();
+        drop(state);
+        is_on_probation || self.is_confirmed()
+    }
+
+    fn is_confirmed(&self) -> bool {
         matches!(self.state.lock().stage, Stage::Confirmed) && *self.is_doubt_over.borrow()
     }
 
@@ -135,36 +193,33 @@ impl<C: RaftTypeConfig> Gate<C> {
 
     /// Whether to pass a `vote` or a `pre_vote` on.
     pub fn admits_candidate(&self, request: &VoteRequest<C>) -> bool {
-        let State { stage, stored, .. } = &mut *self.state.lock();
-        let admits = match stage {
-            Stage::Asking { caller, .. } => {
-                *caller = Some(request.vote.leader_id().node_id().clone());
-                stored.outdates(&request.vote)
-            }
-            Stage::Succeeding(_) => stored.outdates(&request.vote),
+        let mut state = self.state.lock();
+        state.note_caller(&request.vote);
+        let admits = match &state.stage {
+            Stage::Asking { is_vouched_for: true, .. } | Stage::Confirmed => true,
+            Stage::Asking { .. } | Stage::Succeeding(_) => state.stored.outdates(&request.vote),
             Stage::Bounded(bound) => {
                 bound.allows_vote(request.vote.leader_id(), request.last_log_id.as_ref())
             }
-            Stage::Confirmed => true,
         };
         admits && *self.is_doubt_over.borrow()
     }
 
     /// Whether to pass on an append with this vote and `leader_commit`, or a snapshot, which has no commit.
     pub fn admits_leader(&self, vote: &VoteOf<C>, commit: Option<&LogIdOf<C>>) -> bool {
-        let State { stage, stored, unconfirmed } = &mut *self.state.lock();
-        if let Stage::Asking { heard, caller, .. } = stage {
-            *caller = Some(vote.leader_id().node_id().clone());
-            if let Some(bound) = heard.bound_by_commit(vote.leader_id(), commit)
-                && unconfirmed.leave().is_ok()
-            {
-                *stage = Stage::Bounded(bound);
-            }
+        let mut state = self.state.lock();
+        state.note_caller(vote);
+        let State { stage, stored, unconfirmed, .. } = &mut *state;
+        if let Stage::Asking { heard, is_vouched_for: false, .. } = stage
+            && let Some(bound) = heard.bound_by_commit(vote.leader_id(), commit)
+            && unconfirmed.leave().is_ok()
+        {
+            *stage = Stage::Bounded(bound);
         }
         let bound = match stage {
+            Stage::Asking { is_vouched_for: true, .. } | Stage::Confirmed => return true,
             Stage::Asking { .. } | Stage::Succeeding(_) => return stored.outdates(vote),
             Stage::Bounded(bound) => bound,
-            Stage::Confirmed => return true,
         };
         // Once the disk has the later vote, openraft itself tells a deposed leader so.
         [Some(vote.leader_id()), stored.durable_vote.as_ref()]
@@ -199,7 +254,8 @@ impl<C: RaftTypeConfig> Gate<C> {
         })
     }
 
-    /// Asks the other members until the gate is open, and then lets `raft` campaign. It fails if that has stopped.
+    /// Asks the other members until this one is confirmed, and lets `raft` campaign while the gate is open.
+    /// It fails if that has stopped.
     ///
     /// `ask` fetches a new [testimony](Self::testify) from the member with this id and, if that is known, this node.
     /// It gives `None` after a failure or a timeout, and several calls may be under way at once.
@@ -212,7 +268,7 @@ impl<C: RaftTypeConfig> Gate<C> {
         C::Term: TryFrom<u64>,
     {
         let me = raft.node_id().clone();
-        while !self.is_open() {
+        while !self.is_confirmed() {
             let own = self.testify(&raft).await?;
             let succession = match &self.state.lock().stage {
                 Stage::Succeeding(succession) => Some(succession.clone()),
@@ -244,12 +300,22 @@ impl<C: RaftTypeConfig> Gate<C> {
             if let Some(forgotten) = self.confirm_if_caught_up() {
                 raft.vote(forgotten).await?;
             }
-            if !self.is_open() {
+            if !self.is_confirmed() {
+                self.begin_probation_if_only_restarted(&raft);
                 C::sleep(PAUSE).await;
             }
         }
+        self.state.lock().probation = None;
         raft.runtime_config().elect(true);
         Ok(())
+    }
+
+    fn begin_probation_if_only_restarted<SM: RaftStateMachine<C>>(&self, raft: &Raft<C, SM>) {
+        let mut state = self.state.lock();
+        if state.is_presumed_unmoved() && *self.is_doubt_over.borrow() {
+            let term = term_of_leader::<C>(state.stored.vote.as_ref());
+            state.probation.get_or_insert_with(|| Probation::begin(raft, term));
+        }
     }
 
     /// Takes a testimony, and returns who has yet to be asked.
@@ -257,12 +323,14 @@ impl<C: RaftTypeConfig> Gate<C> {
     where
         C::Term: TryFrom<u64>,
     {
-        let State { stage, stored, unconfirmed } = &mut *self.state.lock();
+        let mut state = self.state.lock();
+        state.notices_move_in(testimony.term());
+        let State { stage, unconfirmed, .. } = &mut *state;
         let Stage::Asking { heard, caller, is_vouched_for } = stage else { return Vec::new() };
         heard.add(id, testimony);
         if !*is_vouched_for {
             heard.outlast_leaving_leaders();
-        } else if heard.rule_out_a_move(term_of_leader::<C>(stored.vote.as_ref())) {
+        } else if heard.include_a_majority() {
             *stage = Stage::Confirmed;
             return Vec::new();
         }

@@ -4,7 +4,7 @@
 //!
 //! After a reboot, a disk may be an old snapshot of itself. The member's [`Gate`] keeps it out of every quorum until
 //! the others have said what it may have forgotten. That protects against one old or damaged disk at a time, unless
-//! it is the only voter's. After a mere restart, the gate opens once a majority has answered.
+//! it is the only voter's. After a mere restart, the gate opens without any answer, so the hosts can adopt it one by one.
 //!
 //! 1. Take [`LogStore::gate`], pass openraft's settings through [`Gate::settings`], and spawn [`Gate::run`].
 //! 2. Add one call between members, and answer it with [`Gate::testify`].
@@ -52,6 +52,7 @@ mod entry;
 mod fingerprint;
 mod gate;
 mod health;
+mod probation;
 mod reader;
 mod record;
 mod sign;

@@ -295,6 +295,7 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
                  must keep this member out of elections until its doubt is over"
             )));
         }
+        self.gate.check_vote(vote)?;
         self.write_vote(vote.clone()).await
     }
 

@@ -8,18 +8,21 @@ use openraft::membership::RaftMembership;
 use openraft::type_config::alias::{LogIdOf, StoredMembershipOf};
 use openraft::vote::RaftLeaderId;
 use serde::{Deserialize, Serialize};
-use tidemark_log_member::moves;
 
 use crate::record::term_of_leader;
 
 /// How far along a member is. The host carries it from one [`Gate`](crate::Gate) to another.
+// A field that earlier builds do not send needs a default that can only make the hearer wait longer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Testimony<C: RaftTypeConfig> {
     pub(crate) vote: Option<C::LeaderId>,
+    #[serde(default)]
     pub(crate) durable_term: u64,
     pub(crate) reached: Option<LogIdOf<C>>,
+    #[serde(default)]
     pub(crate) committed: Option<LogIdOf<C>>,
+    #[serde(default)]
     pub(crate) is_in_doubt: bool,
     pub(crate) members: StoredMembershipOf<C>,
 }
@@ -76,12 +79,11 @@ impl<C: RaftTypeConfig> Testimonies<C> {
         }
     }
 
-    /// Whether a majority shows that no copy of this directory, which has reached `own_term`, was ever confirmed.
-    pub fn rule_out_a_move(&self, own_term: u64) -> bool {
+    /// Whether a majority has testified. One of them would show a [move](tidemark_log_member::moves) of this member.
+    pub fn include_a_majority(&self) -> bool {
         let newest = self.newest();
         let is_majority = newest.membership().read_quorum_set().is_quorum(self.by_id.keys());
-        (is_majority || newest.log_id().is_none())
-            && !self.by_id.values().any(|it| moves::may_have_missed_one(own_term, it.term()))
+        is_majority || newest.log_id().is_none()
     }
 
     fn newest(&self) -> &StoredMembershipOf<C> {

@@ -16,13 +16,13 @@ use crate::doubt::rot_tail;
 use crate::host::{Cluster, Member};
 use crate::{Entry, config, new_disk, open_sound};
 
-struct Machines {
-    cluster: Cluster,
-    disks: BTreeMap<u64, FaultDisk>,
+pub struct Machines {
+    pub cluster: Cluster,
+    pub disks: BTreeMap<u64, FaultDisk>,
 }
 
 impl Machines {
-    async fn found(count: u64) -> Self {
+    pub async fn found(count: u64) -> Self {
         let disks = (1..=count).map(|id| (id, new_disk(id))).collect();
         let machines = Self { cluster: Cluster::default(), disks };
         let mut rafts = Vec::new();
@@ -38,7 +38,7 @@ impl Machines {
         machines
     }
 
-    async fn start(&self, id: u64, start: Start) -> Member {
+    pub async fn start(&self, id: u64, start: Start) -> Member {
         self.cluster.start(id, (Arc::new(self.disks[&id].clone()), config()), start).await.unwrap()
     }
 
