@@ -275,7 +275,7 @@ impl<C: RaftTypeConfig> Gate<C> {
                 _ => None,
             };
             let mut unheard = self.hear(me.clone(), own.clone());
-            unheard.extend(succession.iter().flat_map(|it| it.old_members.clone()));
+            unheard.extend(succession.iter().flat_map(Succession::old_members));
             let mut answers = FuturesUnordered::new();
             for (id, node) in unheard.into_iter().filter(|(id, _)| *id != me) {
                 let answer = ask(id.clone(), node);

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Meta, Position, Term};
 
 use crate::codec::{self, Encoding};
+use crate::succession::Succession;
 
 const MAGIC: &[u8] = b"openraft2";
 /// Builds that wrote this stored the record and the entries by position. They refuse any other.
@@ -31,6 +32,9 @@ pub(crate) struct Record<C: RaftTypeConfig> {
     /// The term with which the gate is to [announce a move](tidemark_log_member::moves), or 0.
     #[serde(default)]
     pub move_term: u64,
+    /// The loss that the member has accepted, until its first campaign. A host may well restart in between.
+    #[serde(default)]
+    pub succession: Option<Succession<C>>,
 }
 
 impl<C: RaftTypeConfig> Record<C> {
@@ -42,6 +46,7 @@ impl<C: RaftTypeConfig> Record<C> {
             member: None,
             is_replaced: false,
             move_term: 0,
+            succession: None,
         }
     }
 

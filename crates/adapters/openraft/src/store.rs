@@ -95,7 +95,8 @@ impl<C: RaftTypeConfig> LogStore<C> {
 
         let old_leader = store.record.vote.as_ref().map(|it| it.leader_id().clone());
         let succession = Succession::read(&mut store, machine, old_leader).await;
-        store.gate.succeed(succession);
+        store.gate.succeed(succession.clone());
+        store.record.succession = Some(succession);
 
         // The member is in doubt until it has the new membership, in case it crashes before that.
         let first = LogIdOf::<C>::new(leader.to_committed(), store.log.view().last().index.0);
@@ -180,6 +181,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
             Stored { reached, durable, durable_vote: vote.clone(), vote },
             over.clone(),
         );
+        record.succession.as_ref().inspect(|&it| gate.succeed(it.clone()));
         let mut store =
             Self { log, verdict, record, salvaged_from: None, reader, doubt_over, gate };
         store.drop_purged()?;
@@ -296,6 +298,7 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
             )));
         }
         self.gate.check_vote(vote)?;
+        self.record.succession = None;
         self.write_vote(vote.clone()).await
     }
 

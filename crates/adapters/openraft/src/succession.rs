@@ -9,16 +9,18 @@ use openraft::membership::RaftMembership;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::vote::RaftLeaderId;
 use openraft::{RaftTypeConfig, StorageHelper};
+use serde::{Deserialize, Serialize};
 use tidemark_log_member::generation;
 
 use crate::record::term_of_leader;
 use crate::testimony::Testimony;
 
 /// What a member knew of its old cluster when it accepted a loss.
-#[derive(Clone)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound = "")]
 pub(crate) struct Succession<C: RaftTypeConfig> {
-    old_term: u64,
-    pub old_members: BTreeMap<C::NodeId, Option<C::Node>>,
+    old_leader: Option<C::LeaderId>,
+    old_nodes: BTreeMap<C::NodeId, C::Node>,
 }
 
 impl<C: RaftTypeConfig> Succession<C> {
@@ -28,8 +30,7 @@ impl<C: RaftTypeConfig> Succession<C> {
         machine: &mut impl RaftStateMachine<C>,
         old_leader: Option<C::LeaderId>,
     ) -> Self {
-        let mut old_members: BTreeMap<_, _> =
-            old_leader.iter().map(|it| (it.node_id().clone(), None)).collect();
+        let mut old_nodes = BTreeMap::new();
         let state = StorageHelper::new(store, machine).get_membership().await.ok();
         // A machine in memory may not have loaded its snapshot yet.
         let snapshot = machine.get_current_snapshot().await.ok().flatten();
@@ -37,14 +38,21 @@ impl<C: RaftTypeConfig> Succession<C> {
         let known = known.chain(snapshot.iter().map(|it| &it.meta.last_membership));
         if let Some(newest) = known.max_by_key(|it| it.log_id()) {
             let members = newest.membership();
-            let node = |id: &C::NodeId| members.get_node(id).map(|it| it.node.clone());
-            old_members.extend(members.node_ids().map(|id| (id.clone(), node(&id))));
+            let node = |id: C::NodeId| members.get_node(&id).map(|it| (id, it.node.clone()));
+            old_nodes.extend(members.node_ids().filter_map(node));
         }
-        Self { old_term: term_of_leader::<C>(old_leader.as_ref()), old_members }
+        Self { old_leader, old_nodes }
+    }
+
+    pub fn old_members(&self) -> BTreeMap<C::NodeId, Option<C::Node>> {
+        let leader = self.old_leader.iter().map(|it| (it.node_id().clone(), None));
+        let nodes = self.old_nodes.iter().map(|(id, node)| (id.clone(), Some(node.clone())));
+        leader.chain(nodes).collect()
     }
 
     /// Whether this old member has left the old cluster for another than the one that has reached `own_term`.
     pub fn is_rival(&self, own_term: u64, testimony: &Testimony<C>) -> bool {
-        generation::is_later(testimony.term(), self.old_term) && testimony.term() != own_term
+        let old_term = term_of_leader::<C>(self.old_leader.as_ref());
+        generation::is_later(testimony.term(), old_term) && testimony.term() != own_term
     }
 }

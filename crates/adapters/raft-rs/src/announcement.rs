@@ -28,12 +28,12 @@ pub(crate) struct Reaction {
     pub answers: bool,
 }
 
-/// What a member remembers, until it stops, of the loss that it has accepted.
-#[derive(Debug)]
+/// What a member remembers of the loss that it has accepted.
+#[derive(Clone, Debug)]
 pub(crate) struct Succession {
     pub old_term: u64,
     pub old_members: Vec<u64>,
-    /// The index of the empty entry with which it begins to lead.
+    /// The index of the last empty entry with which it has begun to lead, or will, before any write.
     pub first_led: u64,
 }
 

@@ -180,6 +180,10 @@ impl Node {
     pub fn step(&mut self, message: Message) -> raft::Result<()> {
         self.step_down_unless_voter();
         if let Some(other) = Announcement::in_message(&message) {
+            // This member may have joined the sender's own cluster, at the address of an old member.
+            if message.to != self.raft.id {
+                return Ok(());
+            }
             let own = self.announcement(other.old_term);
             let reaction = own.react_to(other);
             self.is_replaced |= reaction.stops;
@@ -324,6 +328,7 @@ impl Node {
             }
         }
         self.confirm_if_caught_up()?;
+        self.note_growth()?;
         let wants_snapshot = self.raw.mut_store().take_snapshot_request();
         let any = output.is_some() || !messages.is_empty() || wants_snapshot;
         Ok(any.then(|| Output { messages, wants_snapshot, ..output.unwrap_or_default() }))
@@ -386,6 +391,16 @@ impl Node {
             self.raw.mut_store().save_confirmed()?;
         }
         Ok(())
+    }
+
+    /// Until a member that has accepted a loss has applied their removal, the old members count as voters.
+    fn note_growth(&mut self) -> Result<()> {
+        let Some(succession) = &self.store().record.succession else { return Ok(()) };
+        if self.applied < succession.first_led {
+            return Ok(());
+        }
+        let count = self.raft.prs().conf().to_conf_state().voters.len();
+        self.raw.mut_store().note_voters(count)
     }
 
     fn announce(&mut self) {

@@ -41,7 +41,7 @@ pub struct Store {
     read_error: Mutex<Option<Error>>,
     /// A follower needs a snapshot, and the stored one is too old for it.
     snapshot_wanted: AtomicBool,
-    /// The loss that this open has accepted.
+    /// The loss that the member announces. The record may forget it sooner.
     pub(crate) succession: Option<Succession>,
 }
 
@@ -150,7 +150,13 @@ impl Store {
         // The saved commit index vouches for the log's own entries, so the state must not raise it.
         // If a power loss undid the reset and took the state, replaced entries would be applied.
         record.hard_state.commit = record.hard_state.commit.min(last.index.0);
-        let verdict = found.verdict.clone();
+        // The next entry will begin another term, so it is no write either.
+        if let Some(succession) =
+            record.succession.as_mut().filter(|it| it.first_led == last.index.0)
+        {
+            succession.first_led += 1;
+        }
+        let (verdict, succession) = (found.verdict.clone(), record.succession.clone());
         let mut log = MemberLog::accept(found, record.encode(), wake)?;
         let submitted = if holds_applied { Ticket(0) } else { log.reset(applied)? };
         let (voted, last_change, read_error, snapshot_wanted) = Default::default();
@@ -164,7 +170,7 @@ impl Store {
             origin,
             read_error,
             snapshot_wanted,
-            succession: None,
+            succession,
         };
         let changed = store.record.last_change.index;
         if applied.index < changed && changed <= last.index {
@@ -203,8 +209,17 @@ impl Store {
         self.record.floor = Position::default();
         let (old_members, first_led) = (seed.others().collect(), self.record.hard_state.commit + 1);
         self.succession = Some(Succession { old_term, old_members, first_led });
+        self.record.succession.clone_from(&self.succession);
         self.save()?;
         Ok(self.log.handle().durable(self.submitted).wait()?)
+    }
+
+    /// Ends the announcements at the next restart, if the new cluster has taken the place of every old member.
+    pub(crate) fn note_voters(&mut self, count: usize) -> Result<()> {
+        match self.record.succession.take_if(|it| count > it.old_members.len()) {
+            Some(_) => self.save(),
+            None => Ok(()),
+        }
     }
 
     /// Records that this member has all that its disk may have forgotten, behind those entries.

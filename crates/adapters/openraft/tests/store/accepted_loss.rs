@@ -157,3 +157,20 @@ async fn of_two_members_that_accept_a_loss_and_can_meet_at_most_one_takes_writes
     }
     assert!(writers < 2, "two clusters take writes");
 }
+
+#[tokio::test]
+async fn member_that_restarts_right_after_it_accepts_a_loss_still_asks_the_old_members() {
+    for has_rival in [false, true] {
+        let (cluster, disk) = (Cluster::default(), killed_disk().await);
+        if has_rival {
+            let rival = (Arc::new(killed_disk().await) as _, config());
+            cluster.start(1, rival, Start::AcceptLoss).await.unwrap();
+            cluster.add(7).await;
+        }
+        drop(accept_loss(&disk, &mut Machine::default()).await);
+        let started = cluster.start(2, (Arc::new(disk), config()), Start::Restart).await;
+        let raft = started.unwrap().raft;
+        _ = raft.wait(None).current_leader(2, "leads").await;
+        assert_eq!(raft.client_write(7).await.is_ok(), !has_rival);
+    }
+}

@@ -171,28 +171,48 @@ fn drain(node: &mut Node) -> (Vec<Message>, bool) {
     }
 }
 
+/// Runs a sole voter until it leads.
+fn lead_alone(seed: &mut Node) {
+    while seed.raft.state != raft::StateRole::Leader {
+        for entry in seed.poll().unwrap().unwrap_or_default().committed {
+            if entry.get_entry_type() == EntryType::EntryConfChange {
+                let mut change = ConfChange::default();
+                change.merge_from_bytes(&entry.data).unwrap();
+                seed.raw_mut().apply_conf_change(&change).unwrap();
+            }
+        }
+        seed.tick();
+    }
+}
+
 #[test]
 fn of_two_members_that_accept_a_loss_and_then_meet_at_most_one_goes_on() {
+    assert_at_most_one_seed_goes_on(0);
+}
+
+#[test]
+fn of_two_members_that_accept_a_loss_and_meet_after_restarts_at_most_one_goes_on() {
+    assert_at_most_one_seed_goes_on(2);
+}
+
+fn assert_at_most_one_seed_goes_on(restarts: usize) {
     for has_writes in [[false, false], [true, false], [false, true], [true, true]] {
         let cluster = stuck(Machine::InMemory);
         let mut seeds = [0, 1].map(|member| {
             let disk = cluster.members[member].disk.fork();
             disk.crash();
             let mut seed = open(&disk, member, Start::AcceptLoss);
-            while seed.raft.state != raft::StateRole::Leader {
-                for entry in seed.poll().unwrap().unwrap_or_default().committed {
-                    if entry.get_entry_type() == EntryType::EntryConfChange {
-                        let mut change = ConfChange::default();
-                        change.merge_from_bytes(&entry.data).unwrap();
-                        seed.raw_mut().apply_conf_change(&change).unwrap();
-                    }
-                }
-                seed.tick();
-            }
+            lead_alone(&mut seed);
             if has_writes[member] {
                 seed.raw_mut().propose(Vec::new(), b"sold".into()).unwrap();
             }
             drain(&mut seed);
+            for _ in 0..restarts {
+                drop(seed);
+                seed = open(&disk, member, Start::Restart);
+                lead_alone(&mut seed);
+                drain(&mut seed);
+            }
             seed
         });
         let mut runs = [true; 2];
@@ -212,4 +232,46 @@ fn of_two_members_that_accept_a_loss_and_then_meet_at_most_one_goes_on() {
             _ => assert_eq!(runs, has_writes),
         }
     }
+}
+
+/// What the member sends to the old members at its next start.
+fn announcements_after_a_restart(cluster: &mut Cluster) -> Vec<Message> {
+    cluster.restart(1, Start::Restart, FaultDisk::power_loss);
+    let messages = cluster.node(1).poll().unwrap().unwrap_or_default().messages;
+    cluster.wait().unwrap();
+    messages
+}
+
+#[test]
+fn restarted_seed_announces_its_cluster_until_that_has_the_old_size() {
+    let mut cluster = stuck(Machine::InMemory);
+    accept_loss(&mut cluster);
+    for member in [3, 4] {
+        let sent = announcements_after_a_restart(&mut cluster);
+        assert_eq!(sent.iter().map(|it| it.to).collect::<Vec<_>>(), [1, 3]);
+        cluster.start_new_member(member as u64 + 10);
+        let leader = cluster.wait().unwrap();
+        cluster.change_members(leader, ConfChangeType::AddNode, member);
+        cluster.wait();
+    }
+    assert_eq!(announcements_after_a_restart(&mut cluster), []);
+}
+
+#[test]
+fn new_member_at_an_old_members_address_is_not_stopped_by_its_own_cluster() {
+    let mut cluster = stuck(Machine::InMemory);
+    accept_loss(&mut cluster);
+    cluster.start_new_member(13);
+    cluster.change_members(1, ConfChangeType::AddNode, 3);
+    cluster.wait();
+    let announcement = loop {
+        cluster.node(1).tick();
+        cluster.turn();
+        if let Some(found) = cluster.network.iter().find(|it| it.to == 1) {
+            break found.clone();
+        }
+        cluster.run_until_idle();
+    };
+    cluster.node(3).step(announcement).unwrap();
+    assert!(drain(cluster.node(3)).1, "it has stopped as replaced");
 }

@@ -319,3 +319,31 @@ fn copy_elects_nobody_after_its_move_was_undone() {
     cluster.forget_history();
     assert!(cluster.wait().is_none(), "the abandoned copy has helped to elect a leader");
 }
+
+#[test]
+fn bare_majority_of_new_founders_elects_a_leader_if_it_is_vouched_for() {
+    let mut cluster = Cluster::new(1);
+    cluster.members[2].cut_off = true;
+    for (number, member) in cluster.members[..2].iter_mut().enumerate() {
+        member.disk = FaultDisk::new(number as u64 + 100);
+        member.node =
+            try_open(&member.disk, settings(number).vouch_for_disk(), Start::New).unwrap();
+    }
+    cluster.elect(0);
+}
+
+/// This is an open bug, which README.md describes. The example of version 0.1 did this.
+#[test]
+#[should_panic(expected = "two restarted members of three elect nobody")]
+fn restarted_majority_serves_although_its_runtime_directories_are_on_disk() {
+    let mut cluster = Cluster::new(1);
+    for (number, member) in cluster.members.iter_mut().enumerate() {
+        member.disk = FaultDisk::new(number as u64 + 100);
+        member.node = try_open(&member.disk, settings(number), Start::New).unwrap();
+    }
+    cluster.elect(0);
+    cluster.wait();
+    cluster.members[2].cut_off = true;
+    (0..2).for_each(|member| cluster.restart(member, Start::Restart, |_| {}));
+    assert!(cluster.wait().is_some(), "two restarted members of three elect nobody");
+}
