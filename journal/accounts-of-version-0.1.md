@@ -35,7 +35,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Two old disks outvote a third holder that is up | Fixed | [The wait has no bound](bugs/two-old-disks-outvoted-a-third-that-was-up.md) |
 | Two machines with one id and host name count as one | Fixed | [Two more signs tell them apart](bugs/twin-machines-counted-as-one.md) |
 | The adapters miss a rolled-back or emptied disk | In part | [Fixed under raft-rs](bugs/an-adapter-voted-on-an-old-disk.md), and for openraft hosts that use [the gate](decisions/287-a-gate-for-openrafts-network.md). Left: `member_that_boots_on_an_old_disk_catches_up_before_it_votes`, `raft-rs-old-disk-from-before-any-learner` |
-| The adapters forget that they were replaced, or accept two losses | In part | [The stop is saved](bugs/a-replaced-majority-served-again.md). Left: two members that cannot reach each other when the second accepts |
+| The adapters forget that they were replaced, or accept two losses | In part | [The stop is saved](bugs/a-replaced-majority-served-again.md). [So is the acceptance](bugs/a-restart-hid-an-accepted-loss.md). Left: two members that cannot reach each other |
 | The adapters miss two histories within one generation | Open | `raft-rs-two-histories-in-one-generation`. [No fix was tried](bugs/a-replaced-majority-served-again.md) |
 | An import keeps a hold that was released meanwhile | Fixed | [It fails the import](bugs/an-import-succeeded-with-less-than-etcd-had.md) |
 | A watch from the future resumes too early | Fixed | [It is created just before its start](bugs/watches-differed-from-etcds.md) |

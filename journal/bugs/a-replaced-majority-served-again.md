@@ -12,7 +12,7 @@ Of two new clusters, one with writes beats one without, and two with writes both
 
 Under openraft, the gate of a member that accepts a loss asks the old members once, before it campaigns. If one is in another new cluster, it stops as replaced (`of_two_members_that_accept_a_loss_and_can_meet_at_most_one_takes_writes`). Two that accept at the same moment may both stop.
 
-**Still open** A member that gets no answer cannot tell a rival from a dead member, and must serve. An openraft gate does not ask again later, and a store without a gate sends nothing. Under raft-rs, two such members meet only while one of them has not restarted.
+**Still open** A member that gets no answer cannot tell a rival from a dead member, and must serve. An openraft gate does not ask again later, and a store without a gate sends nothing. Under raft-rs, two such members meet [until both have regrown and restarted](a-restart-hid-an-accepted-loss.md).
 A loss that was accepted before generations existed is not noticed either, and no fix for that was tried.
 
 **Tests** `old_member_keeps_the_last_copy_whatever_the_new_leader_sends`, `old_member_takes_nothing_from_the_new_leader_although_its_host_checks_nothing` and `of_two_members_that_accept_a_loss_and_then_meet_at_most_one_goes_on`.

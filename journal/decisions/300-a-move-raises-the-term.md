@@ -12,7 +12,7 @@
 The copy counts only once each majority has another voter with that term. So the original cannot join a majority without seeing it, and then counts as rebooted.
 
 Under raft-rs, every member that crosses such a term becomes unconfirmed. Having followed a leader since its start would prove nothing, because that leader may be stale too.
-Under openraft, that rule would stop five members while one is down, since a gate needs every voter. So there only a member that starts checks, by asking a majority.
+Under openraft, that rule would stop five members while one is down, since a gate needs every voter. So there only a member that starts checks, by asking a majority. [It no longer waits for that](325-a-restarted-openraft-member-is-on-probation.md).
 
 **Wrong guesses.** The deposed leader was made to campaign at once, to keep its place. With `check_quorum`, its own lease refused it, so that was taken out.
 And the jump hid from a learner which terms its sole voter may have led. After a move, any longer log of a learner therefore counts.
