@@ -33,9 +33,9 @@ use tokio::sync::watch;
 
 use crate::Start;
 use crate::probation::Probation;
-use crate::record::{term_of, term_of_leader};
 use crate::sign::Sign;
 use crate::succession::Succession;
+use crate::term::{term_of, term_of_leader};
 use crate::testimony::{Bound, Testimonies, Testimony};
 
 const PAUSE: Duration = Duration::from_millis(50);

@@ -58,6 +58,7 @@ mod record;
 mod sign;
 mod store;
 mod succession;
+mod term;
 mod testimony;
 
 pub use doubt::Doubt;

@@ -10,7 +10,7 @@ use openraft::vote::{RaftLeaderId, RaftVote};
 use openraft::{OptionalSend, Raft, RaftTypeConfig};
 use tidemark_log_member::moves;
 
-use crate::record::term_of;
+use crate::term::term_of;
 
 pub(crate) struct Probation<C: RaftTypeConfig> {
     raft: Box<dyn Campaigner>,

@@ -4,12 +4,13 @@ use std::io;
 
 use openraft::RaftTypeConfig;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
-use openraft::vote::{RaftLeaderId, RaftTerm, RaftVote};
+use openraft::vote::{RaftLeaderId, RaftVote};
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Index, Meta, Position, Term};
 
 use crate::codec::{self, Encoding};
 use crate::succession::Succession;
+use crate::term::term_of;
 
 const MAGIC: &[u8] = b"openraft2";
 /// Builds that wrote this stored the record and the entries by position. They refuse any other.
@@ -79,14 +80,6 @@ impl<C: RaftTypeConfig> Record<C> {
         // With a committed vote for itself, it would campaign at once whatever its settings.
         self.vote = Some(VoteOf::<C>::from_leader_id(leader, false));
     }
-}
-
-pub(crate) fn term_of<C: RaftTypeConfig>(vote: &VoteOf<C>) -> u64 {
-    term_of_leader::<C>(Some(vote.leader_id()))
-}
-
-pub(crate) fn term_of_leader<C: RaftTypeConfig>(leader: Option<&C::LeaderId>) -> u64 {
-    leader.and_then(|it| it.term().as_u64()).unwrap_or(0)
 }
 
 /// Where the log keeps openraft's entry `index`, which counts from 0. The term is always 0: a

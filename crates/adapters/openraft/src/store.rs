@@ -18,9 +18,10 @@ use tokio::sync::watch;
 
 use crate::entry::{decode, earliest_known_id, encode};
 use crate::gate::Stored;
-use crate::record::{Record, place, term_of};
+use crate::record::{Record, place};
 use crate::sign::Sign;
 use crate::succession::Succession;
+use crate::term::term_of;
 use crate::{Doubt, Error, Gate, Health, LogReader, Result, Start};
 
 /// What [`LogStore::open_as`] found.

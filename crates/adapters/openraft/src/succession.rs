@@ -12,7 +12,7 @@ use openraft::{RaftTypeConfig, StorageHelper};
 use serde::{Deserialize, Serialize};
 use tidemark_log_member::generation;
 
-use crate::record::term_of_leader;
+use crate::term::term_of_leader;
 use crate::testimony::Testimony;
 
 /// What a member knew of its old cluster when it accepted a loss.

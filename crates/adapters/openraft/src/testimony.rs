@@ -9,7 +9,7 @@ use openraft::type_config::alias::{LogIdOf, StoredMembershipOf};
 use openraft::vote::RaftLeaderId;
 use serde::{Deserialize, Serialize};
 
-use crate::record::term_of_leader;
+use crate::term::term_of_leader;
 
 /// How far along a member is. The host carries it from one [`Gate`](crate::Gate) to another.
 // A field that earlier builds do not send needs a default that can only make the hearer wait longer.
