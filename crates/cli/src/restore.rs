@@ -11,7 +11,7 @@ use tidemark_server::recover::restore::restore;
 use tidemark_store::{Backup, StoreError};
 use tidemark_task::outln;
 
-use crate::backup::LostRows;
+use crate::backup::{LostRows, differing};
 use crate::progress::Progress;
 use crate::recover::NEXT_STEPS;
 
@@ -44,6 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             lost_rows.span_count()
         );
     }
+    let has_differing_rows = differing::is_marked(backup.path())?;
     let mut progress = Progress::start("restoring", Some(backup.listing().bytes()));
     restore(&backup, &config, |bytes| progress.advance(bytes))
         .context("the backup cannot be restored")?;
@@ -58,6 +59,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if let Some(rows) = lost_rows.list() {
         outln!("WARNING: the backup lacks {rows}");
+    }
+    if has_differing_rows {
+        outln!("WARNING: when the backup was taken, {}", differing::WARNING);
     }
     if lost_rows.span_count() > 0 {
         outln!("{SPANS_ARE_REFUSED}");

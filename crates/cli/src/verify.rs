@@ -12,7 +12,7 @@ use tidemark_store::{
 };
 use tidemark_task::outln;
 
-use crate::backup::{LostRows, list};
+use crate::backup::{LostRows, differing, list};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -30,6 +30,10 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         let rows = LostRows::of(&backup)?.list();
         let lacking: Vec<_> = values.into_iter().chain(rows).collect();
         let lacks = lacking.join(". It also lacks ");
+        if differing::is_marked(dir)? {
+            let also = if lacking.is_empty() { "" } else { ". It also lacks " };
+            bail!("the backup restores up to {last}, but {}{also}{lacks}", differing::WARNING);
+        }
         ensure!(lacking.is_empty(), "the backup restores up to {last}, but it lacks {lacks}");
         outln!(
             "The backup is whole, as of revision {}. It holds everything up to {last}",

@@ -5,6 +5,7 @@
 //! has been read back and opened, so a backup that has its name restores. It needs no other backup, even
 //! if it shares files with the one that it was based on.
 
+pub mod differing;
 mod lost_rows;
 mod source;
 mod work_dir;
@@ -127,6 +128,9 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     if let Some(rows) = lost_rows.list() {
         outln!("WARNING: it lacks {rows}");
     }
+    if differing::is_marked(backup)? {
+        outln!("WARNING: {}", differing::WARNING);
+    }
     if let count @ 1.. = lost_rows.span_count() {
         outln!("`tidemark restore` takes it only with --missing-spans {count}");
     }
@@ -184,6 +188,9 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
     }
     let taken =
         taken.map_err(|why| anyhow!("the backup from {} failed: {why}", client.address()))?;
+    if status.differing_rows > 0 {
+        differing::mark(taken.path())?;
+    }
     Ok((taken, node.sent_bytes()))
 }
 

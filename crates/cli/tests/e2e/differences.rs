@@ -5,7 +5,7 @@ use std::fs;
 use crate::catch_up::SHORT_LOG;
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, etcdctl};
+use crate::program::{assert_says, etcdctl, tidemark};
 
 /// With this flag no member tells the others of its list, which version 0.1 would not hear either.
 const UNSHARED: &str = "--scrub-rate 0";
@@ -71,4 +71,24 @@ async fn every_member_refuses_a_row_that_one_of_them_lists() {
         node.await_status("the alarm", |it| it.differing_rows == 1).await;
         assert_says(&etcdctl(&node.client, "put b sold").await.unwrap_err(), "differ");
     }
+}
+
+#[tokio::test]
+async fn no_command_calls_a_backup_whole_whose_rows_were_known_to_differ() {
+    let mut cluster = Cluster::start(1, UNSHARED).await;
+    cluster.write(3, 10).await;
+    let backup = cluster.dir.path().join("backup");
+    let node = &mut cluster.nodes[0];
+    raise_alarm(node).await;
+    node.await_status("the alarm", |it| it.differing_rows == 1).await;
+    let line = format!("backup --local --endpoints {} {}", node.client, backup.display());
+    assert_says(&tidemark(&line).await.unwrap(), "known to differ");
+    let verdict = tidemark(&format!("verify {}", backup.display())).await;
+    assert_says(&verdict.unwrap_err(), "known to differ");
+
+    node.stop().await;
+    node.wipe();
+    assert_says(&node.restore(&backup).await.unwrap(), "known to differ");
+    cluster.start_new("--from-seed").await;
+    cluster.assert_nothing_is_lost().await;
 }
