@@ -984,6 +984,8 @@ Each planted bug was in a build that was never committed.
 | `soak-suspended-*`, `soak-time-of-day`, `soak-jumping-clocks` | They move a node's time of day by up to 3,000 days, but their certificates were valid for two. With the seed 520519, a node a month behind rightly refused its peers' certificates, and said so. | Their members' certificates are valid from 1970 for 200 years. The jumps and the seeds are the same. |
 | `soak/check.go` | It blamed "lease not found" on the one lease that a transaction names. A put with `ignore_lease` gets that error too, if its key's lease has ended. This was found by reading: the record of the false alarm is gone. | It draws no conclusion if such a put's key had another lease during the call, as for a call that names two. |
 | `overwritten-rows-leave-wrong-counts`, `a-wrong-leader-leaves-wrong-counts` | They accept an alarm, but their set-up required `upgrade finish` to succeed beside it. | It may be refused if rows differ. |
+| `return-misses-changed-rows`, and the other users of its `hand_over` | Its set-up asked who leads once, just after `MoveLeader`. The logs show that the successor had won, but a node's `Status` is up to a tick old. | It waits up to 5 s for that. No requirement has changed. |
+| `stateless-witness-slow-read` | The witness can halt, as it must, at the leader's first message, before the leader reads its log. No read then hangs, which was an error. | That is a missed premise, so the case is set up again. Its requirements come first and are unchanged, and it still passes only if a read has hung. |
 | `full-btrfs` | Nothing installed `mkfs.btrfs`. | `run` does, and the case passes. |
 | The two tests `a_proxys_watch_*` of rights | Their client was no proxy, so they required a false "compacted" for a direct one, and a refusal from revision 1 that the proxy drops. | They send the proxy's user agent and probe, and require "compacted" from any start. A new test has the direct client. | Not yet checked by another. |
 | `heavy-renewals-on-taken-disks` | Its pattern in `lists/timing` matched only one of the two endings of its known bug. | The pattern matches both. The case is unchanged. |

@@ -61,7 +61,8 @@ def witness(rig, how, seconds=3):
         rows = insist(e.etcd.get, "slot/", LOCAL).rows()
         raise Failed(f"E is ready, shows {len(rows.items() & sold.items())} of 70 sales, slot/69={rows.get('slot/69')}; loss {e.reported_loss()}; {words}")
     require(holders(e, b"slot/55") and "stopped serving" in e.says(), words)
-    control(how != "read" or leader.fault_met.exists(), "no read hung")
+    # E may halt at the leader's first message, before that has had to read anything. A failure above is never repeated.
+    premise(how != "read" or leader.fault_met.exists(), "no read hung")
     return words
 
 
