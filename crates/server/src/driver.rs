@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tidemark_core::watchdog::Watchdog;
 use tidemark_core::{CLOCK_INTERVAL_MAX, Core, Health, Input, NewCall, Output};
-use tidemark_log::{Cut, Log, Mode, Notice, Op, Ticket};
+use tidemark_log::{Cut, Index, Log, Mode, Notice, Op, Ticket};
 use tidemark_replica::{Stall, Waiting, WatchLimit, WatchRefusal};
 use tidemark_store::StagedCheckpoint;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -496,7 +496,7 @@ impl Driver {
 
             Output::Log { op, ticket } => {
                 if !self.held_ops.is_empty()
-                    || matches!(op, Op::Reset(base) if self.catch_up.keep_entries(base.index))
+                    || matches!(op, Op::Reset(base) if self.keep_entries(base.index))
                 {
                     self.held_ops.push((op, ticket));
                 } else {
@@ -537,6 +537,12 @@ impl Driver {
             Output::Quit(why) => return Break(Err(NodeError::Refused(why))),
         }
         Continue(())
+    }
+
+    /// See [`CatchUp::keep_entries`].
+    fn keep_entries(&self, base: Index) -> bool {
+        let seeded = self.core.replica().identity().membership.seeded;
+        self.catch_up.keep_entries(base, seeded.map(|it| it.first_index).unwrap_or_default())
     }
 
     fn submit(&mut self, op: Op, expected: Ticket, now: Instant) -> Flow {

@@ -4,16 +4,17 @@
 //! stopped, so its next start trims that log at once, long before a scrub. On a last disk, the values would be gone.
 //!
 //! So the log waits until those files have been read, and keeps the entries of a damaged one until it is repaired.
+//! A reset cannot wait, so it leaves those entries in an emptied log, which waits in the same way.
 
 use parking_lot::Mutex;
 use tidemark_log::Index;
 
 /// The recheck ends after this much, which is more than a start trims. A log can hold hundreds of times as much.
-const BYTES_MAX: u64 = 1 << 30;
+pub(crate) const BYTES_MAX: u64 = 1 << 30;
 
 /// How far the recheck of one database has come.
 pub(crate) struct Recheck {
-    opened_at: Index,
+    pub opened_at: Index,
     progress: Mutex<Progress>,
 }
 
@@ -22,7 +23,12 @@ struct Progress {
     wanted: Index,
     checked: Index,
     read_bytes: u64,
+    emptied_wanted: Option<Extent>,
+    emptied_checked: Option<Extent>,
 }
+
+/// The entries after the first index, through the second.
+type Extent = (Index, Index);
 
 impl Recheck {
     pub fn new(opened_at: Index) -> Self {
@@ -50,5 +56,21 @@ impl Recheck {
         let mut progress = self.progress.lock();
         progress.checked = through;
         progress.read_bytes += bytes;
+    }
+
+    /// Returns whether the files of the emptied logs' entries have been read, and otherwise asks for that.
+    pub fn ask_for_emptied(&self, extent: Extent) -> bool {
+        let mut progress = self.progress.lock();
+        progress.emptied_wanted = Some(extent);
+        progress.emptied_checked == Some(extent)
+    }
+
+    pub fn due_for_emptied(&self) -> Option<Extent> {
+        let progress = self.progress.lock();
+        progress.emptied_wanted.filter(|it| progress.emptied_checked != Some(*it))
+    }
+
+    pub fn note_emptied_checked(&self, extent: Extent) {
+        self.progress.lock().emptied_checked = Some(extent);
     }
 }

@@ -780,6 +780,47 @@ async fn a_start_trims_no_entry_whose_value_is_damaged_in_the_state() {
     assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
 }
 
+/// A stopped node whose log ends at a bad record in its tail, behind its state. Its older values have lost their slots.
+async fn survivor_with_a_cut_log() -> Cluster {
+    let mut old = Cluster::start(1, "--segment-size 2MiB --log-retain 1GiB").await;
+    old.write(30, 256 << 10).await;
+    old.write(10, 100).await;
+    old.nodes[0].stop().await;
+    for slots in state_files(&old.nodes[0], "slots") {
+        fs::write(&slots, vec![0; fs::metadata(&slots).unwrap().len() as usize]).unwrap();
+    }
+    let (_, (_, value)) = old.acknowledged.iter().nth(35).unwrap();
+    let (segment, offset) = files_with(&old.nodes[0].data_dir.join("log"), value).remove(0);
+    fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 64], offset).unwrap();
+    old
+}
+
+/// The node resets its log to go on from its state. That log has the only other copy.
+#[tokio::test]
+async fn a_node_repairs_its_values_from_a_log_that_ends_behind_its_state() {
+    let mut old = survivor_with_a_cut_log().await;
+    old.start_all().await;
+    let emptied = old.nodes[0].data_dir.join("log/emptied");
+    eventually("the end of the old log", async || {
+        let left = emptied.read_dir().map_or(0, Iterator::count);
+        if left == 0 { Ok(()) } else { Err(left) }
+    })
+    .await;
+    old.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_recovery_has_the_values_of_a_log_that_a_start_has_reset() {
+    let mut old = survivor_with_a_cut_log().await;
+    old.start_all().await;
+    old.nodes[0].await_status("a reset log", |it| it.first_index > 40).await;
+    old.nodes[0].kill();
+
+    let mut new = with_copy_of(&old).await;
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
+}
+
 struct NoPeers;
 
 impl Peers for NoPeers {

@@ -67,6 +67,8 @@ pub(crate) struct CatchUp {
     pub state_server: StateServer,
     pub passes: Arc<parking_lot::Mutex<Passes>>,
     read_threads: Arc<ReadThreads>,
+    /// The state's snapshot when this node started. Nothing need have read its values since.
+    opened_at: Index,
 }
 
 impl CatchUp {
@@ -110,6 +112,7 @@ impl CatchUp {
             scheduler: scheduler.clone(),
             transfer,
             read_threads: Arc::default(),
+            opened_at: store.snapshot_position().index,
             state_server: StateServer {
                 handshake: handshake.clone(),
                 store: store.clone(),
@@ -155,11 +158,19 @@ impl CatchUp {
     ///
     /// It never gives up. A value may have rotted on every other member without anyone having read it. A
     /// node that emptied its log for want of a few blocks would then delete the last copy.
-    pub fn keep_entries(&self, base: Index) -> bool {
+    ///
+    /// A log that damage has cut off behind the state is reset at the start, before anything has read that state. So
+    /// it is kept whole, unless the disk is tight, or the log ends before this cluster's `first_index` and so is a seed's.
+    pub fn keep_entries(&self, base: Index, first_index: Index) -> bool {
         let (log, store) = (self.log.clone(), self.state_server.store.clone());
         let (terms, events) = (log.terms(), self.events.clone());
         let snapshot = store.snapshot_position().index;
-        let has_entries = terms.last().index > snapshot.max(terms.base().index);
+        let keeps_all = base <= self.opened_at
+            && terms.last().index >= first_index
+            && !store.is_short_of_space();
+        let after =
+            move |store: &Store| if keeps_all { Index(0) } else { store.snapshot_position().index };
+        let has_entries = terms.last().index > after(&store).max(terms.base().index);
         if !has_entries && base <= snapshot {
             return false;
         }
@@ -173,8 +184,8 @@ impl CatchUp {
                 return events.post(CatchUpEvent::EntriesKept);
             }
             loop {
-                let (log, snapshot) = (log.clone(), store.snapshot_position().index);
-                let keep = move || log.keep_emptied(snapshot).map_err(|error| error.to_string());
+                let (log, after) = (log.clone(), after(&store));
+                let keep = move || log.keep_emptied(after).map_err(|error| error.to_string());
                 let kept = blocking::run(keep).await;
                 match kept.unwrap_or_else(|error| Err(error.to_string())) {
                     Ok(()) => return events.post(CatchUpEvent::EntriesKept),

@@ -9,7 +9,7 @@
 //! kept is read first, into a [`Preview`]. Accepting the loss then saves the seed's identity, replaces a
 //! damaged state by what can be read of it, and applies the log up to where the preview said. After a
 //! crash the node is as it was, or is a seed that `init` refuses until its state has got that far. Either
-//! way the command can be run again, and reports the same loss.
+//! way the command can be run again, and reports the same loss. A known issue is that it may add a span of all keys.
 
 pub(crate) mod clock;
 pub mod local_backup;

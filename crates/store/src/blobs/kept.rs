@@ -1,4 +1,4 @@
-//! Values that a node has outside its state, and offers to its peers since they may be the last copies.
+//! Values that a node has outside its state. They may be the last copies, so its own repairs and its peers get them.
 //!
 //! | Where they are | How the last copy gets there |
 //! |---|---|

@@ -11,6 +11,8 @@
 //! | Absent | Copies the peer's | Stops, and records the value as lost | Stops, and is tried again |
 //! | Unreadable | Copies the peer's | Stops, and is tried again | Stops, and is tried again |
 //!
+//! If no peer supplies a value, it is first sought by its hash among those that this node has [kept](KeptValues).
+//!
 //! A value that has been replaced up to the horizon is garbage, and no rewrite reads it. So
 //! overwriting or deleting its key ends every case.
 
@@ -27,6 +29,7 @@ use tidemark_mutant::mutant;
 use super::catalog::{BlobCatalog, Location};
 use super::damage::{Fate, Relisted};
 use super::file::{BlobFile, BlobRead, CheckInRow};
+use super::kept::KeptValues;
 use super::peers::{Answered, Holding, SlotList, ValueReply, ValueRequest, Waiter, fitting};
 use super::salvage::{OwnCopy, Salvage, SalvagedSlots, SlotTable};
 use super::tombstones::BlobTombstones;
@@ -240,12 +243,18 @@ impl Repair<'_> {
             });
         }
         let bad: Vec<_> = (0..wanted.len()).filter(|at| values[*at].is_err()).collect();
+        let kept = LazyCell::new(|| KeptValues::open(self.catalog.context()));
+        let among_kept = |it: &Wanted| match kept.matching(it.slot.filter(Slot::has_check)?) {
+            Holding::Intact(value) => Some(value),
+            _ => None,
+        };
         let mut unasked = &bad[..];
         while !unasked.is_empty() {
             let places;
             (places, unasked) = unasked.split_at(fitting(unasked.iter().map(|at| wanted[*at].len)));
             let batch: Vec<_> = places.iter().map(|at| wanted[*at]).collect();
             for (&at, fetched) in places.iter().zip(self.fetch(&batch, waiter)) {
+                let fetched = fetched.or_else(|fate| among_kept(&wanted[at]).ok_or(fate));
                 match (fetched, &mut values[at]) {
                     (Ok(value), place) => {
                         salvage.note_damaged();

@@ -262,6 +262,15 @@ impl BlobStore {
         records.find(|it| self.catalog.damage().is_damaged(it.number)).map(|it| it.first)
     }
 
+    /// Whether one of those files is known to be damaged, or a value of those entries is missing.
+    pub fn has_damage_between(&self, after: Index, through: Index) -> bool {
+        let ids =
+            ValueId { index: after + 1, ordinal: 0 }..=ValueId { index: through, ordinal: !0 };
+        // A rewrite notes its missing values before it forgets its file, so the files are looked at first.
+        self.first_damaged_between(after, through).is_some()
+            || (after < through && !self.catalog.damage().missing_among(ids).is_empty())
+    }
+
     fn records_between(&self, after: Index, through: Index) -> Vec<BlobRecord> {
         let files = self.catalog.files();
         let later = files[files.partition_point(|file| file.last() <= after)..].iter();

@@ -206,7 +206,9 @@ impl Store {
                 .move_aside(&self.directory.damaged(), format_like(self.directory.root()))?;
             tracing::warn!("the damaged state may hold more, and is kept in {}", aside.display());
         }
-        self.delete_emptied_logs();
+        if !self.may_need_emptied_logs() {
+            self.delete_emptied_logs();
+        }
         self.abandon_transfer()
     }
 

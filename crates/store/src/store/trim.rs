@@ -6,8 +6,10 @@ use tidemark_log::{Index, Op};
 use tidemark_scheduler::Class;
 
 use super::Store;
+use crate::checksum::FileInfo;
 use crate::database::Database;
 use crate::error::StoreError;
+use crate::recheck::BYTES_MAX;
 use crate::rocks::table_checksums;
 use crate::scrub::Scrub;
 
@@ -35,10 +37,32 @@ impl Store {
         let limit = first_damaged.map_or(checked, |first| first - 1);
         if limit < wanted { Op::TruncatePrefix { through: limit, retain_bytes: 0 } } else { op }
     }
+
+    /// Whether the emptied logs that the snapshot covers may have the last copy of a value. If so, ask again later.
+    pub(super) fn may_need_emptied_logs(&self) -> bool {
+        let Some(log) = self.factory.context.log.get() else { return false };
+        let (database, snapshot) = (self.database(), self.snapshot_position().index);
+        let extent = match log.emptied() {
+            Ok(logs) => {
+                let covered = logs.iter().filter(|log| log.terms.last().index <= snapshot);
+                let bases = covered.clone().map(|log| log.terms.base().index);
+                bases.min().zip(covered.map(|log| log.terms.last().index).max())
+            }
+            // One that has lost its list may have any entry.
+            Err(_) => Some((Index(0), database.recheck.opened_at)),
+        };
+        let Some(extent) = extent.filter(|_| !self.is_short_of_space()) else { return false };
+        if !database.recheck.ask_for_emptied(extent) {
+            self.rechecker.request(&database);
+            return true;
+        }
+        database.blobs.has_damage_between(extent.0, extent.1)
+    }
 }
 
 /// Reads the files that the log is waiting for. Only a log that has every entry makes up for a damaged table.
 pub(super) fn recheck(database: &Arc<Database>) -> Result<(), StoreError> {
+    recheck_emptied(database)?;
     let context = database.blobs.context();
     let base = context.log.get().map(|log| log.terms().base().index);
     let (after, through) = database.recheck.due(base.unwrap_or_default());
@@ -50,13 +74,36 @@ pub(super) fn recheck(database: &Arc<Database>) -> Result<(), StoreError> {
         files.extend(table_checksums(database.rocks.db(), database.path())?);
     }
     let bytes = files.iter().map(|file| file.size).sum();
+    if read_files(database, files)? {
+        database.recheck.note_checked(through, bytes);
+    }
+    Ok(())
+}
+
+/// Reads the blob files that the emptied logs are waiting for, from the newest back.
+fn recheck_emptied(database: &Arc<Database>) -> Result<(), StoreError> {
+    let Some(extent) = database.recheck.due_for_emptied() else { return Ok(()) };
+    let mut bytes = 0;
+    let files = database.blobs.files_between(extent.0, extent.1).into_iter().rev();
+    let files = files.take_while(|file| {
+        let has_room = bytes < BYTES_MAX;
+        bytes += file.size;
+        has_room
+    });
+    if read_files(database, files.collect())? {
+        database.recheck.note_emptied_checked(extent);
+    }
+    Ok(())
+}
+
+/// Notes any damage in these `files`. Returns whether it got through them before the database was closed.
+fn read_files(database: &Arc<Database>, files: Vec<FileInfo>) -> Result<bool, StoreError> {
     let mut scrub = Scrub::of_files(database, files);
     while let Some(piece_bytes) = scrub.step()? {
         if database.blobs.is_closed() {
-            return Ok(());
+            return Ok(false);
         }
-        context.config.scheduler.take(Class::Scrub, piece_bytes);
+        database.blobs.context().config.scheduler.take(Class::Scrub, piece_bytes);
     }
-    database.recheck.note_checked(through, bytes);
-    Ok(())
+    Ok(true)
 }
