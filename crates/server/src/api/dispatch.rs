@@ -44,7 +44,7 @@ impl Dispatcher {
         let (head, body) = request.into_parts();
         let method = MethodId::of(head.uri.path());
         let has_leader = self.service.backend.status.has_leader();
-        let requester = self.credentials.requester(&head.headers);
+        let requester = self.credentials.requester(head.uri.path(), &head.headers);
         let call = Call::admit(
             method,
             body,

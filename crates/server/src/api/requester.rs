@@ -15,6 +15,7 @@ use http::{HeaderMap, HeaderName};
 use parking_lot::Mutex;
 use tidemark_core::Failure;
 use tidemark_etcd::grpc::TOKEN_KEY;
+use tidemark_etcd::method;
 use tidemark_kv::auth::{Principal, Token};
 use tokio::time::sleep;
 
@@ -159,12 +160,17 @@ impl Credentials {
         Self { without_token, last: Mutex::default(), on_new_token: Box::new(on_new_token) }
     }
 
-    /// Who has made a call with this metadata.
-    pub fn requester(&self, headers: &HeaderMap) -> Requester {
-        self.requester_at(headers, now)
+    /// Who has called the method at `path` with this metadata.
+    pub fn requester(&self, path: &str, headers: &HeaderMap) -> Requester {
+        self.requester_at(path, headers, now)
     }
 
-    fn requester_at(&self, headers: &HeaderMap, clock: impl FnOnce() -> u64) -> Requester {
+    fn requester_at(
+        &self,
+        path: &str,
+        headers: &HeaderMap,
+        clock: impl FnOnce() -> u64,
+    ) -> Requester {
         let shown = headers.get(const { HeaderName::from_static(TOKEN_KEY) });
         let Some(shown) =
             shown.or_else(|| headers.get(AUTHORIZATION)).map(http::HeaderValue::as_bytes)
@@ -183,12 +189,20 @@ impl Credentials {
         let mut expiry = requester.principal().token_expiry().unwrap_or(0);
         if requester.renews_own_login(now) {
             expiry = now + HOUR_SECONDS;
-        } else if expiry <= now {
+        } else if expiry <= now && !accepts_expired_token(path) {
             requester = with(Bytes::new());
         }
         (self.on_new_token)(requester.principal());
         last.insert(ShownToken { text: shown.into(), requester, expiry }).requester.clone()
     }
+}
+
+/// A token renews leases after its expiry, for as long as its user, its password and its rights last.
+///
+/// etcd 3.4 asks no token for a renewal. So Patroni and Node's client do not log in again when one is refused, and
+/// would lose their locks after a day.
+fn accepts_expired_token(path: &str) -> bool {
+    path == method::LEASE_KEEP_ALIVE
 }
 
 /// Ends a stream whose token has ended. Stock clients give a stream up at `UNAUTHENTICATED`, but after
@@ -232,7 +246,8 @@ mod tests {
         let credentials = Credentials::new(connection, |_| ());
         let headers = HeaderMap::from_iter([(AUTHORIZATION, token.parse().unwrap())]);
         let counts_after = |days: u64| {
-            let who = credentials.requester_at(&headers, || now() + days * 24 * HOUR_SECONDS);
+            let clock = || now() + days * 24 * HOUR_SECONDS;
+            let who = credentials.requester_at(method::LEASE_REVOKE, &headers, clock);
             who.principal().name().is_some()
         };
         assert_eq!([2, 8, 14, 22].map(counts_after), [true, true, true, false]);
@@ -244,9 +259,22 @@ mod tests {
         let (before, token) = (now(), issue_token("app", "hash", "hash", 1).unwrap());
         let headers = HeaderMap::from_iter([(AUTHORIZATION, token.parse().unwrap())]);
         let after =
-            |start: u64, hours| credentials.requester_at(&headers, || start + hours * HOUR_SECONDS);
+            |start: u64, hours| credentials.requester_at(method::LEASE_REVOKE, &headers, || start + hours * HOUR_SECONDS);
         assert_eq!(after(before, 24).principal().name(), Some(&b"app"[..]));
         assert_eq!(after(now(), 25).principal().name(), None);
+    }
+
+    #[test]
+    fn an_expired_token_counts_for_renewals_and_for_no_call_beside_them() {
+        let credentials = Credentials::new(Requester::new(Principal::anonymous(), 0, None), |_| ());
+        let token = issue_token("app", "hash", "hash", 1).unwrap();
+        let headers = HeaderMap::from_iter([(AUTHORIZATION, token.parse().unwrap())]);
+        let counts = |path| {
+            let who = credentials.requester_at(path, &headers, || now() + 720 * HOUR_SECONDS);
+            who.principal().name().is_some()
+        };
+        let (renew, revoke) = (method::LEASE_KEEP_ALIVE, method::LEASE_REVOKE);
+        assert_eq!([renew, revoke, renew].map(counts), [true, false, true]);
     }
 
     #[tokio::test]
@@ -268,7 +296,7 @@ mod tests {
         let who = |key, value: &str| {
             let headers =
                 HeaderMap::from_iter([(HeaderName::from_static(key), value.parse().unwrap())]);
-            credentials.requester(&headers).to_string()
+            credentials.requester(method::LEASE_REVOKE, &headers).to_string()
         };
         let [one, other] = ["a", "b\n"].map(|name| issue_token(name, "hash", "hash", 1).unwrap());
         assert_eq!(who("token", &one), r#""a" by token at 127.0.0.1:9"#);

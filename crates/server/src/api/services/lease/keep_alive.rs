@@ -30,7 +30,6 @@ pub(super) async fn serve(service: Arc<Service>, call: Call, needs_leader: bool)
     let mut stopping = service.stopping.subscribe();
     let outcome = tokio::select! {
         outcome = renew_all(&service, &requester, requests, &mut replies) => outcome,
-        why = requester.expired() => Err(why),
         _ = stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
         why = leaderless::until_too_long(|| service.backend.status.has_leader()), if needs_leader => Err(why),
     };
