@@ -297,6 +297,18 @@ async fn a_direct_watch_with_the_proxys_options_is_told_that_it_lacks_the_right(
 }
 
 #[tokio::test]
+async fn nodes_client_is_made_to_open_another_stream_after_a_resumed_watch_is_denied() {
+    let cluster = with_users(1).await;
+    as_root(&cluster.nodes[0], "role revoke-permission seller fare").await;
+    let client = sales(&cluster.nodes[0]).with_metadata(&[("user-agent", "grpc-node-js/1.7.3")]);
+    let mut stream = watch_like_proxy(&client, 2).await;
+    let denial = next(&mut stream).await.unwrap();
+    assert!(denial.created && denial.canceled, "{denial:?}");
+    assert_says(&denial.cancel_reason, DENIED);
+    assert_eq!(stream.next::<pb::WatchResponse>().await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn a_role_is_deleted_although_the_rows_of_its_users_exceed_an_entry() {
     let cluster = Cluster::start(1, "").await;
     let mut client = cluster.nodes[0].connect().await;

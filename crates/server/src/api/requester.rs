@@ -258,8 +258,10 @@ mod tests {
         let credentials = Credentials::new(Requester::new(Principal::anonymous(), 0, None), |_| ());
         let (before, token) = (now(), issue_token("app", "hash", "hash", 1).unwrap());
         let headers = HeaderMap::from_iter([(AUTHORIZATION, token.parse().unwrap())]);
-        let after =
-            |start: u64, hours| credentials.requester_at(method::LEASE_REVOKE, &headers, || start + hours * HOUR_SECONDS);
+        let after = |start: u64, hours| {
+            credentials
+                .requester_at(method::LEASE_REVOKE, &headers, || start + hours * HOUR_SECONDS)
+        };
         assert_eq!(after(before, 24).principal().name(), Some(&b"app"[..]));
         assert_eq!(after(now(), 25).principal().name(), None);
     }

@@ -67,9 +67,9 @@ pub(super) fn pool_of(path: &str) -> Pool {
 fn other(head: &Parts, needs_leader: bool) -> Handler {
     let path = head.uri.path();
     if path == method::WATCH {
-        let is_go = watch::is_from_go(&head.headers);
+        let library = watch::Library::of(&head.headers);
         return Handler::new(async move |service, call| {
-            watch::start(&service, call, needs_leader, is_go);
+            watch::start(&service, call, needs_leader, library);
         })
         .for_anyone();
     }

@@ -11,12 +11,14 @@
 //! Every stream runs on one thread, which bounds the CPU that watchers can take. That thread never
 //! waits for the disk: see `log_reads`.
 
+mod library;
 mod progress;
 mod proxy;
 mod requests;
 mod rights;
 mod sending;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,8 +29,8 @@ use tidemark_etcd::{grpc, pb};
 use tidemark_kv::auth::Policy;
 use tokio::task::yield_now;
 
+pub(super) use self::library::Library;
 use self::progress::Confirmations;
-pub(super) use self::proxy::is_from_go;
 use self::requests::{Asked, Asking};
 use self::rights::{FIRST_REVISION, Rights};
 use self::sending::Reserving;
@@ -40,8 +42,8 @@ use super::{leaderless, watch_hub};
 const STREAM_BYTES: usize = 3 << 10;
 
 /// Accepts a `Watch` call, and hands it to the thread that runs every stream.
-pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool, is_go: bool) {
-    let rights = Rights::new(call.requester().clone(), is_go);
+pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool, library: Library) {
+    let rights = Rights::new(call.requester().clone(), library == Library::Go);
     if let Err(refusal) =
         watch_hub::access(&service.backend).and_then(|_| call.charge().settle(STREAM_BYTES))
     {
@@ -52,7 +54,7 @@ pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool, 
     let shared = Arc::clone(service);
     service.readers.spawn(async move {
         let (hub, id) = (&shared.watches, shared.watches.open());
-        let mut stream = Stream { service: &shared, id, replies, rights, watcher_bytes: 0, reserving: None };
+        let mut stream = Stream { service: &shared, id, replies, rights, library, watcher_bytes: 0, reserving: None };
         let outcome = tokio::select! {
             biased;
             why = hub.failure(id) => Err(why),
@@ -71,6 +73,7 @@ struct Stream<'a> {
     id: StreamId,
     replies: Replies,
     rights: Rights,
+    library: Library,
     /// How much of the call's charge is for its watchers.
     watcher_bytes: usize,
     reserving: Option<Reserving>,
@@ -105,7 +108,9 @@ impl Stream<'_> {
             };
             tokio::select! {
                 asked = asking.next() => {
-                    Box::pin(self.answer(asked?, &mut confirmations)).await?;
+                    if Box::pin(self.answer(asked?, &mut confirmations)).await?.is_break() {
+                        return Ok(());
+                    }
                     yield_now().await;
                 }
                 (batch_permit, reserved) = turn => self.take_turn(batch_permit, reserved).await?,
@@ -125,12 +130,12 @@ impl Stream<'_> {
         }
     }
 
-    /// Answers requests in one piece, up to any that ends the stream.
+    /// Answers requests in one piece, up to any that fails the stream. Breaks if the client needs a new stream.
     async fn answer(
         &mut self,
         asked: Asked,
         confirmations: &mut Confirmations<'_>,
-    ) -> Result<(), Failure> {
+    ) -> Result<ControlFlow<()>, Failure> {
         let policy = self.service.backend.store.policy();
         self.confirm_rights(&policy)?;
         for (request, _) in &asked.requests {
@@ -139,7 +144,7 @@ impl Stream<'_> {
             }
         }
         let (hub, id, shown) = (&self.service.watches, self.id, self.shown_revision());
-        let mut frames = Vec::new();
+        let (mut frames, mut flow) = (Vec::new(), ControlFlow::Continue(()));
         let mut answer_one = |hub: &mut Hub, request| match request {
             RequestUnion::CreateRequest(create) => {
                 self.rights.check_login()?;
@@ -158,6 +163,9 @@ impl Stream<'_> {
                 if !self.rights.refuses_as_compacted(&policy, is_history_gone) {
                     if self.rights.refusal_ends_stream(&why) {
                         return Err(why);
+                    }
+                    if self.library.stalls_after_denial_of(&create) {
+                        flow = ControlFlow::Break(());
                     }
                     return Ok(vec![hub.deny(id, &create, header, &cancel_reason)]);
                 }
@@ -189,7 +197,7 @@ impl Stream<'_> {
         if !frames.is_empty() {
             self.replies.send_frames(Bytes::from(frames.into_boxed_slice()))?;
         }
-        outcome
+        outcome.map(|()| flow)
     }
 
     fn confirm_rights(&mut self, policy: &Policy) -> Result<(), Failure> {

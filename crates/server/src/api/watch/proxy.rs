@@ -7,8 +7,6 @@
 
 use std::time::Duration;
 
-use http::HeaderMap;
-use http::header::USER_AGENT;
 use tidemark_etcd::pb::WatchCreateRequest;
 use tokio::time::sleep;
 
@@ -25,11 +23,6 @@ pub(super) struct ProxySigns {
     pub is_go: bool,
     lacks_options: bool,
     intervals_waited: u8,
-}
-
-/// Whether a call with this metadata was made with Go's gRPC library.
-pub(in crate::api) fn is_from_go(headers: &HeaderMap) -> bool {
-    headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).is_some_and(|it| it.contains("grpc-go"))
 }
 
 impl ProxySigns {
