@@ -18,3 +18,5 @@
 (`python-client-stops-after-a-day`). Now the connection that sent the password keeps its last token, until that has not been used for a week. That client could log in again anyway.
 A copied token expires on every other connection. The test is `a_connections_own_login_lasts_while_it_is_in_use`.
 Such a client still stops if it has reconnected and its login is a day old. Clients of a proxy that shares its connections count as one.
+
+**It broke two more.** Renewals are now [exempt from expiry](renewals-ended-with-their-token.md).

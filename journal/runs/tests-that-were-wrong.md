@@ -990,3 +990,4 @@ Each planted bug was in a build that was never committed.
 | The two tests `a_proxys_watch_*` of rights | Their client was no proxy, so they required a false "compacted" for a direct one, and a refusal from revision 1 that the proxy drops. | They send the proxy's user agent and probe, and require "compacted" from any start. A new test has the direct client. | Not yet checked by another. |
 | `heavy-renewals-on-taken-disks` | Its pattern in `lists/timing` matched only one of the two endings of its known bug. | The pattern matches both. The case is unchanged. |
 | `anonymous-init-silences-audit` | It counted only lines on `Init` with `outcome=done`, which no longer exist. | It counts every line on `Init`. |
+| `patroni-beside-a-removed-member`, `patient-patroni-stays-with-a-cut-off-member` | They searched Patroni's log for "demot", and missed "Demoting self". So they could pass although the primary was shut down. | The search ignores case, so it finds all that it did before. |

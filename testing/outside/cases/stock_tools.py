@@ -25,7 +25,7 @@ def patient_patroni(rig: Rig) -> str:
     used, *others = sorted(nodes, key=lambda it: it.address != address)
     sh("nft", "add table ip t; add chain ip t cut { type filter hook output priority 0; }")
     cut(used, others)
-    require(not until(lambda: "demot" in log.read_text(), 60, 0.5), "Patroni shut the primary down")
+    require(not until(lambda: "demot" in log.read_text().lower(), 60, 0.5), "Patroni shut the primary down")
     return "the primary stayed up"
 
 
