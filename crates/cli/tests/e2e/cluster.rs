@@ -86,6 +86,7 @@ impl Cluster {
     }
 
     /// Waits until every started node is ready and follows the same one, and returns its number.
+    /// They must also have saved its term, since etcd's `Status` names no leader until then.
     pub async fn leader(&self) -> usize {
         eventually("a leader", async || {
             let mut all: Vec<Status> = Vec::new();
@@ -93,8 +94,9 @@ impl Cluster {
                 all.push(node.try_status().await.map_err(|why| format!("{}: {why}", node.name))?);
             }
             let leads = |leader: &&Status| {
+                let led = (Some(leader.member_id), leader.term);
                 leader.role == Role::Leader
-                    && all.iter().all(|it| it.ready && it.leader == Some(leader.member_id))
+                    && all.iter().all(|it| it.ready && (it.leader, it.term) == led)
             };
             let leader = all.iter().find(leads).ok_or_else(|| format!("{all:?}"))?;
             Ok::<_, String>(self.nodes.iter().position(|node| node.name == leader.name).unwrap())
