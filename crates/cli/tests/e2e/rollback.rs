@@ -198,7 +198,12 @@ async fn witnesses_that_are_behind_the_leaders_log_halt_and_keep_their_data() {
 async fn assert_witnesses_call_the_operator(cluster: Cluster, recognised: Range<usize>) {
     cluster.nodes[3..].iter().for_each(Node::thaw);
     for node in &cluster.nodes[recognised] {
-        node.await_status("a new id", |it| it.unseated).await;
+        // If an election followed the snapshots, the three have repeated its term. One may see that first.
+        let names_a_fork = |why: &String| why.contains("has another entry than this node");
+        node.await_status("a new id", |it| {
+            it.unseated || (it.halted && it.waiting.iter().any(names_a_fork))
+        })
+        .await;
     }
     await_alarms(&cluster.nodes[3..]).await;
     let sales = join_all(cluster.nodes.iter().map(|node| try_to_sell(node, "other", "cy"))).await;
