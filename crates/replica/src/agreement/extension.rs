@@ -82,7 +82,7 @@ impl Extension {
         }
         let kept = self.end_at_boot.iter().flat_map(|(_, entries)| entries);
         let at_hand = if from >= cx.log().first_recent() {
-            take_fitting(cx.log().recent(from, through), APPEND_BYTES_MAX)
+            take_fitting(cx.log().sendable(from, through), APPEND_BYTES_MAX)
         } else {
             take_fitting(kept.skip_while(|entry| entry.index != from), APPEND_BYTES_MAX)
         };

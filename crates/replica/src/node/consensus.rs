@@ -406,6 +406,10 @@ impl Consensus {
         self.hash_at(self.next_index() - 1)
     }
 
+    pub fn tick_log(&mut self) {
+        self.raft.mut_store().tick();
+    }
+
     pub fn hashes_mut(&mut self) -> &mut Hashes {
         &mut self.raft.mut_store().hashes
     }

@@ -3,10 +3,11 @@
 //! Nothing here waits for the disk. Older entries are reported as not yet available, and the
 //! replica has its host read them for the follower that needs them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
+use tidemark_kv::{has_corrupt_body, link};
 use tidemark_log::{Entry, Index, Position, Terms};
 
 use crate::node::durability::weight;
@@ -21,6 +22,10 @@ pub(crate) struct LogView {
     /// The end of the log, without gaps. It always holds what is not yet written.
     recent: VecDeque<Entry>,
     recent_bytes: usize,
+    /// The end of the log at the last tick. Entries up to there are checked before they are sent.
+    aged_through: Index,
+    /// The last recent entry that has failed that check.
+    corrupt: Cell<Index>,
     /// Older entries, which are here only for the one call that sends them.
     old: RefCell<Vec<Entry>>,
     pub hashes: Hashes,
@@ -33,6 +38,8 @@ impl LogView {
             shows_ends_only: false,
             recent: VecDeque::new(),
             recent_bytes: 0,
+            aged_through: Index(0),
+            corrupt: Cell::default(),
             old: RefCell::default(),
             hashes: Hashes::default(),
         }
@@ -83,6 +90,32 @@ impl LogView {
         self.recent.range(offset(from).min(end)..end)
     }
 
+    /// Like [`Self::recent`], but ends before any entry that the memory has corrupted. That is then
+    /// evicted, and so read from the log.
+    ///
+    /// A follower would store a corrupt short value under a sound checksum, and serve it. An entry can
+    /// wait here for days, but nearly all are sent within a tick, and cost no check.
+    pub fn sendable(&self, from: Index, through: Index) -> impl Iterator<Item = &Entry> {
+        self.recent(from, through).take_while(|entry| {
+            let is_corrupt = entry.index <= self.aged_through && self.is_corrupt(entry);
+            if is_corrupt && self.corrupt.replace(entry.index) != entry.index {
+                tracing::error!("entry {} is corrupt in memory; sending the log's", entry.index);
+            }
+            !is_corrupt
+        })
+    }
+
+    fn is_corrupt(&self, entry: &Entry) -> bool {
+        let (next, hash) = (entry.index + 1, self.hash(entry.index).ok().flatten());
+        let hash = hash.or_else(|| link::split(&self.recent(next, next).next()?.payload).0);
+        hash.is_some_and(|hash| hash != link::hash_of(entry))
+            || has_corrupt_body(entry.kind, &entry.payload)
+    }
+
+    pub fn tick(&mut self) {
+        self.aged_through = self.last().index;
+    }
+
     pub fn append(&mut self, entry: Entry, hash: u64) {
         self.hashes.append(&entry, hash, self.base() == self.last());
         self.terms.push(entry.position());
@@ -93,6 +126,9 @@ impl LogView {
     pub fn truncate_suffix(&mut self, from: Index) {
         self.hashes.truncate_suffix(from, self.last().index);
         self.terms.truncate_suffix(from);
+        if self.corrupt.get() >= from {
+            self.corrupt.take();
+        }
         while let Some(entry) = self.recent.pop_back_if(|entry| entry.index >= from) {
             self.recent_bytes -= weight(&entry);
         }
@@ -103,9 +139,9 @@ impl LogView {
         self.evict(base, 0);
     }
 
-    /// Forgets the oldest entries, up to `through`, while more than `bytes_max` are held.
+    /// Forgets the oldest entries, up to `through`, while more than `bytes_max` are held, or a corrupt one.
     pub fn evict(&mut self, through: Index, bytes_max: usize) {
-        while self.recent_bytes > bytes_max
+        while (self.recent_bytes > bytes_max || self.first_recent() <= self.corrupt.get())
             && let Some(entry) = self.recent.pop_front_if(|entry| entry.index <= through)
         {
             self.recent_bytes -= weight(&entry);
@@ -151,12 +187,15 @@ impl raft::Storage for LogView {
         // raft-rs also reads entries, without a bound, to look for membership changes.
         assert!(context.can_async(), "entries are read only to be sent");
         let bytes_max = max_size.into().unwrap_or(u64::MAX);
-        if self.shows_ends_only && Index(low) >= self.first_recent() {
-            let mut run = fitting(self.recent(Index(low), Index(high - 1)), bytes_max);
-            return Ok(take_fitting([run.next(), run.last()].into_iter().flatten(), u64::MAX));
-        }
         if Index(low) >= self.first_recent() {
-            Ok(take_fitting(self.recent(Index(low), Index(high - 1)), bytes_max))
+            let mut run = fitting(self.sendable(Index(low), Index(high - 1)), bytes_max).peekable();
+            if run.peek().is_none() {
+                Err(StorageError::LogTemporarilyUnavailable.into())
+            } else if self.shows_ends_only {
+                Ok(take_fitting([run.next(), run.last()].into_iter().flatten(), u64::MAX))
+            } else {
+                Ok(take_fitting(run, u64::MAX))
+            }
         } else if self.old.borrow().first().is_some_and(|entry| entry.index.0 == low) {
             // They have been cut to one append. To clone a payload would cost an allocation.
             let old = self.old.take().into_iter();
@@ -188,21 +227,62 @@ impl raft::Storage for LogView {
     }
 }
 
-/// A known issue. Its follower refuses the entry each time, and nothing makes the leader read its log instead.
-#[test]
-#[should_panic(expected = "it is sent again")]
-fn a_leader_does_not_send_an_entry_that_its_memory_has_corrupted() {
-    // This deletes one key, which lies in the body and fails its hash.
-    let payload = [&[8, 11, 0, 0, 0, 4, 1, 0][..], &[0; 8], b"k"].concat().into();
-    let entry = Entry {
-        index: Index(1),
-        term: tidemark_log::Term(1),
-        kind: tidemark_kv::kind::EFFECTS,
-        payload,
-    };
-    assert!(tidemark_kv::has_corrupt_body(entry.kind, &entry.payload));
-    let mut view = LogView::new(Terms::default());
-    view.append(entry, 0);
-    let sent = raft::Storage::entries(&view, 1, 2, None, GetEntriesContext::empty(true));
-    assert!(sent.is_err(), "it is sent again");
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Term;
+
+    use super::*;
+
+    /// This deletes one key, which lies in the body and fails its hash.
+    fn with_corrupt_body() -> Vec<u8> {
+        [&[8, 11, 0, 0, 0, 4, 1, 0][..], &[0; 8], b"k"].concat()
+    }
+
+    /// Holds three linked entries, of which `corrupt` has changed the second since its hash was taken.
+    fn view_with(kind: u8, second: &[u8], corrupt: fn(&mut [u8])) -> LogView {
+        let (mut view, mut hash) = (LogView::new(Terms::default()), None);
+        for (index, kind, rest) in [(1, 0, &b"first"[..]), (2, kind, second), (3, 0, b"third")] {
+            let mut payload = link::join(hash, rest.to_vec().into()).to_vec();
+            hash = Some(link::hash_of_parts(kind, &payload));
+            if index == 2 {
+                corrupt(&mut payload);
+            }
+            let entry = Entry { index: Index(index), term: Term(1), kind, payload: payload.into() };
+            view.append(entry, hash.unwrap());
+        }
+        view.tick();
+        view
+    }
+
+    fn sent_from(view: &LogView, from: u64) -> Option<Vec<u64>> {
+        let sent = raft::Storage::entries(view, from, 4, None, GetEntriesContext::empty(true));
+        Some(sent.ok()?.iter().map(|it| it.index).collect())
+    }
+
+    #[test]
+    fn a_leader_does_not_send_an_entry_that_its_memory_has_corrupted() {
+        let flip: fn(&mut [u8]) = |payload| *payload.last_mut().unwrap() ^= 1;
+        for (shows_ends_only, has_hashes) in [(false, true), (true, true), (false, false)] {
+            let long = view_with(tidemark_kv::kind::EFFECTS, &with_corrupt_body(), |_| {});
+            for mut view in [long, view_with(0, b"alice", flip)] {
+                view.shows_ends_only = shows_ends_only;
+                if !has_hashes {
+                    view.hashes = Hashes::default();
+                }
+                assert_eq!((sent_from(&view, 1), sent_from(&view, 2)), (Some(vec![1]), None));
+                view.evict(Index(1), usize::MAX);
+                assert_eq!(view.first_recent(), Index(2), "the log has yet to write it");
+                view.evict(Index(3), usize::MAX);
+                assert_eq!((view.first_recent(), sent_from(&view, 3)), (Index(3), Some(vec![3])));
+            }
+        }
+    }
+
+    #[test]
+    fn sound_entries_are_sent_and_stay_in_memory() {
+        let mut view = view_with(0, b"alice", |_| {});
+        assert_eq!(sent_from(&view, 1), Some(vec![1, 2, 3]));
+        view.evict(Index(3), usize::MAX);
+        assert_eq!(view.first_recent(), Index(1));
+    }
 }

@@ -184,6 +184,7 @@ impl Replica {
             return;
         }
         self.cx.now += 1;
+        self.cx.raft.tick_log();
         self.confirm_if_vouched_for();
         version::forget_failed_raise(&mut self.cx);
         self.log_writer.tick(&mut self.cx);
