@@ -14,4 +14,4 @@
 
 **Cost** One restart and one election for such a fault. If the log has the corrupt bytes under a sound checksum, the node restarts each time that it leads and has to send them. We did not test that.
 
-**What is left** The replica still hands out the corrupt entry, and only the server stops it. So `a_leader_does_not_send_an_entry_that_its_memory_has_corrupted`, which tests the replica alone, still fails as expected.
+**Later** The replica came to [evict such an entry](a-leader-sent-a-corrupt-short-value.md). The restart remains for one that the log has too.

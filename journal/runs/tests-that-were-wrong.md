@@ -991,3 +991,16 @@ Each planted bug was in a build that was never committed.
 | `heavy-renewals-on-taken-disks` | Its pattern in `lists/timing` matched only one of the two endings of its known bug. | The pattern matches both. The case is unchanged. |
 | `anonymous-init-silences-audit` | It counted only lines on `Init` with `outcome=done`, which no longer exist. | It counts every line on `Init`. |
 | `patroni-beside-a-removed-member`, `patient-patroni-stays-with-a-cut-off-member` | They searched Patroni's log for "demot", and missed "Demoting self". So they could pass although the primary was shut down. | The search ignores case, so it finds all that it did before. |
+
+## End-to-end tests that failed by chance
+
+CI refused a commit for the first. We found the others by repeating the suite at a load of 250.
+
+| Test | What was wrong | What changed |
+|---|---|---|
+| `etcdctl_shows_endpoints_and_moves_the_leader` | It waited until all nodes knew the leader. etcd's `Status` names none until the node has saved that leader's term. With fsyncs delayed by up to 100 ms, it failed 23 of 24 runs. | Every test's wait for a leader also waits for its term. It then passed 24 of 24. |
+| The three tests of a rollback that the witnesses recognise | After a chance election, the three repeat a term. One may then halt at the fork, before it is told that its disk is old. | That halt counts like a new id. No sale may succeed, and no data may be set aside, as before. |
+| `a_local_backup_says_that_it_lacks_the_entries_behind_a_bad_record` | After 3 s the node mends that log, and restarts. | A second entry is bad too, which nothing can mend. |
+| `a_local_backup_of_a_node_that_has_met_another_history_reports_every_revision` | It read a key that only one history had, from whichever node first met the other. | Both histories have that key. |
+| `every_health_check_says_what_readyz_says` | It killed two nodes in turn, and the second could elect a leader in between. | Both are frozen first. |
+| `a_cluster_that_ends_under_load_…` without `OLD_BINARY` | A start may read half as much as the state holds. That count includes the log's end, which took 8 to 19 MB of the 16, depending on how long the load had run. | The state has 80 MB instead of 32. The share is still a half, so the allowance in bytes is larger. The stored clusters keep the old size. |

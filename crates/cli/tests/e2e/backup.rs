@@ -273,8 +273,11 @@ async fn a_local_backup_says_that_it_lacks_the_entries_behind_a_bad_record() {
     cluster.write(10, 100).await;
     cluster.nodes[0].kill();
     let log = cluster.nodes[0].data_dir.join("log");
-    for (file, offset) in files_with(&log, &cluster.acknowledged["key/000005"].1[..32]) {
-        flip_a_bit(&file, offset);
+    // The state has the first of these. With only that one bad, the node would soon mend its log.
+    for key in ["key/000005", "key/000015"] {
+        for (file, offset) in files_with(&log, &cluster.acknowledged[key].1[..32]) {
+            flip_a_bit(&file, offset);
+        }
     }
     cluster.nodes[0].start();
     cluster.nodes[0].status().await;

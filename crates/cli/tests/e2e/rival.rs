@@ -28,7 +28,9 @@ async fn a_local_backup_of_a_node_that_has_met_another_history_reports_every_rev
     }
     old.leader().await;
     old.acknowledged.clear();
-    old.write(5, 10).await;
+    // Any of the three may be the first to meet the other history, so both have the key that is read below.
+    old.write(6, 10).await;
+    old.assert_nothing_is_lost().await;
 
     old.nodes[2].start();
     let witness = eventually("a node that has met the other history", async || {

@@ -38,6 +38,8 @@ async fn every_health_check_says_what_readyz_says() {
         Code::NotFound
     );
 
+    // The second must not elect a leader while the first dies.
+    cluster.nodes[1..].iter().for_each(Node::freeze);
     cluster.nodes[1..].iter_mut().for_each(Node::kill);
     assert_eq!((next_change().await.unwrap(), check().await), (Some(NOT_SERVING), NOT_SERVING));
     let (code, body) = cluster.nodes[0].get("/health").await.unwrap();

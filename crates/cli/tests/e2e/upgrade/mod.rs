@@ -43,6 +43,8 @@ struct Scale {
 
 const STORED: Scale =
     Scale { nodes: 3, fillers: 64, writers: 6, pause: Duration::from_millis(30), writes: 100 };
+/// A start also reads the end of its log, which grows with the time that the load has run. The fillers must dwarf that.
+const RESTARTED: Scale = Scale { fillers: 160, ..STORED };
 const LIVE: Scale =
     Scale { nodes: 5, fillers: 400, writers: 60, pause: Duration::ZERO, writes: 5000 };
 
@@ -101,7 +103,7 @@ async fn unpack(archive: &Path) -> (File, Cluster) {
 async fn a_cluster_that_ends_under_load_serves_every_key_revision_and_event_and_its_backup_restores()
  {
     let old = std::env::var_os("OLD_BINARY").map(PathBuf::from);
-    let scale = if old.is_some() { LIVE } else { STORED };
+    let scale = if old.is_some() { LIVE } else { RESTARTED };
     let old = old.unwrap_or(crate::program::TIDEMARK.into());
     if let Ok(name) = std::env::var("STORE_AS") {
         Box::pin(features::write_sample(&old, &name)).await;
