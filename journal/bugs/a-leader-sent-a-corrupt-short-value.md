@@ -16,3 +16,5 @@ If it was the last entry, the leader halted too (`leader-resends-a-corrupt-short
 **Cost** Entries for a follower that lags are hashed once more.
 
 **What is left** A flip before the first tick, or before the log has written the entry, is in a write that is under way. That is still a known issue.
+
+**The case** A leader that is asked for that row stops with a panic, as the runbook says. The rig fails any case with a panic, so these three excuse that one message. They fail without the fix.
