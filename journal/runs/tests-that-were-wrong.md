@@ -1004,3 +1004,4 @@ CI refused a commit for the first. We found the others by repeating the suite at
 | `a_local_backup_of_a_node_that_has_met_another_history_reports_every_revision` | It read a key that only one history had, from whichever node first met the other. | Both histories have that key. |
 | `every_health_check_says_what_readyz_says` | It killed two nodes in turn, and the second could elect a leader in between. | Both are frozen first. |
 | `a_cluster_that_ends_under_load_…` without `OLD_BINARY` | A start may read half as much as the state holds. That count includes the log's end, which took 8 to 19 MB of the 16, depending on how long the load had run. | The state has 80 MB instead of 32. The share is still a half, so the allowance in bytes is larger. The stored clusters keep the old size. |
+| `late-campaign-arrives-after-the-win`, `late-campaign-replaces-the-retrys-value` | They sent SIGSTOP, and at once a call that the node was not to answer. A process stops only once one of its threads has taken the signal: on a busy machine, 4 of 600 such calls were answered. The first case then ended with a broken set-up, which fails `make test`. | They wait until the kernel reports the stop. Then 0 of 600 were answered. All else is unchanged. |

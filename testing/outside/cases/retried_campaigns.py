@@ -17,6 +17,12 @@ def campaign(client: Client, lease: int, value: str, timeout: float | None = Non
     return client.channel.unary_unary(ELECTION + "Campaign").future(encode((1, "e"), (2, lease), (3, value)), timeout=timeout)
 
 
+def freeze(n: Node) -> None:
+    """Pauses it, and waits until all its threads stand still. The signal alone lets them answer a call that follows at once."""
+    n.pause()
+    os.waitid(os.P_PID, n.proc.pid, os.WSTOPPED)
+
+
 def require_own_value(n: Node, holder: grpc.Future, last: grpc.Future) -> str:
     insist(call, n, ELECTION + "Resign", encode((1, Message(holder.result()).one(2))))
     last.result(20)
@@ -35,7 +41,7 @@ def late_campaign(rig: Rig) -> str:
     (holder := campaign(leader.etcd, grant(leader, 600), "holder")).result(10)
     lease, link = grant(leader, 600), Link(first.ip)
     insist((far := Client(link.address)).get, "nothing")
-    first.pause()
+    freeze(first)
     old = campaign(far, lease, "old", 1)
     time.sleep(0.5)
     link.down.set()
@@ -54,7 +60,7 @@ def later_campaign(rig: Rig) -> str:
     leader, first, second = three(rig)
     lease, link = grant(leader, 600), Link(first.ip)
     insist((far := Client(link.address)).get, "nothing")
-    first.pause()
+    freeze(first)
     old = campaign(far, lease, "old")
     time.sleep(2)
     link.down.set()
