@@ -75,7 +75,7 @@ impl Reservation {
     }
 
     /// Adds `bytes` to `held` until it ends.
-    pub(crate) fn adding(bytes: usize, held: &Arc<AtomicUsize>) -> Self {
+    pub fn adding(bytes: usize, held: &Arc<AtomicUsize>) -> Self {
         held.fetch_add(bytes, Relaxed);
         Self::holding(Share { held: Arc::clone(held), bytes })
     }

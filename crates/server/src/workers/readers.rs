@@ -8,13 +8,14 @@
 //! disk, and they stop when they have used a small allowance. Costly reads and writes get few
 //! threads, so that they can neither hold up the rest nor fill the memory.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
     Answer, Client, Core, Drafting, Encoding, Evaluation, Failure, Input, Origin, PART_BYTES_MAX,
-    Read, Reply, ReplyMemory, Reservation,
+    Read, Reply, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX,
 };
 use tidemark_kv::{Cost, Draft, Prefetched};
 use tidemark_store::Store;
@@ -32,6 +33,8 @@ const SHORT_RANGE_COST_MAX: Cost = Cost { rows: 8192, bytes: 512 << 10 };
 const KEYS_COST_MAX: Cost = Cost { rows: 8192, bytes: 2 << 20 };
 /// A thread that has made more bytes of replies makes no more until those have been charged or refused, or for so long.
 const UNTAKEN_BYTES_MAX: usize = PART_BYTES_MAX;
+/// After a smaller batch it waits too, if its pool has made more than this.
+const POOL_UNTAKEN_BYTES_MAX: usize = 4 << 20;
 const UNTAKEN_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// The results that reader threads hand to the driver.
@@ -75,6 +78,7 @@ impl Readers {
                 replies: replies.clone(),
                 cost_max,
                 headroom: headroom.clone(),
+                untaken: Untaken::default(),
             };
             Pool::new(name, threads_max, server, helpers, ticks_max)
         };
@@ -216,6 +220,7 @@ struct ReadServer {
     /// A read that needs more fails as too costly.
     cost_max: Cost,
     headroom: Arc<Headroom>,
+    untaken: Untaken,
 }
 
 impl ReadServer {
@@ -257,31 +262,53 @@ impl Work for ReadServer {
     }
 
     fn are_large(answers: &[Self::Output]) -> bool {
-        let bytes = |answer: &Self::Output| match answer {
-            (Origin::Client(_), Ok(Reply::Encoded(reply, _))) => reply.body_len(),
-            _ => 0,
-        };
-        answers.iter().map(bytes).sum::<usize>() > UNTAKEN_BYTES_MAX
+        reply_bytes(answers) > UNTAKEN_BYTES_MAX
     }
 
-    /// A reply is charged to its client only when it reaches the thread of that connection.
-    ///
-    /// 400 clients ask for a value of 1 MiB. Many threads make those replies faster than one can refuse them, and
-    /// all would be on their way at once.
     fn deliver(&self, _since: Instant, mut answers: Vec<Self::Output>) {
-        let channel = Self::are_large(&answers).then(mpsc::channel::<()>);
+        let (share, taken) = self.untaken.add(reply_bytes(&answers));
         for answer in &mut answers {
-            if let (Origin::Client(_), Ok(Reply::Encoded(_, reservation))) = answer
-                && let Some((receipt, _)) = &channel
-            {
-                *reservation = Reservation::holding(receipt.clone());
+            if let (Origin::Client(_), Ok(Reply::Encoded(_, reservation))) = answer {
+                *reservation = share.clone();
             }
         }
+        drop(share);
         self.mailbox.post(ReaderEvent::Served(answers));
-        if let Some((receipt, taken)) = channel {
-            drop(receipt);
+        if let Some(taken) = taken {
             let _ = taken.recv_timeout(UNTAKEN_WAIT_MAX);
         }
+    }
+}
+
+/// The size of the replies to this node's own clients.
+fn reply_bytes(answers: &[(Origin, Answer)]) -> usize {
+    let bytes = |answer: &(Origin, Answer)| match answer {
+        (Origin::Client(_), Ok(Reply::Encoded(reply, _))) => reply.body_len(),
+        _ => 0,
+    };
+    answers.iter().map(bytes).sum()
+}
+
+/// The bytes of one pool's replies that have yet to be charged or refused, which happens on the thread of their connection.
+///
+/// 400 clients ask for a value of 1 MiB. Many threads make those replies faster than one can refuse them, and
+/// all would be on their way at once. So would those to 8,000 reads of 120 KB, if each is slow and is delivered alone.
+#[derive(Default)]
+struct Untaken(Arc<AtomicUsize>);
+
+impl Untaken {
+    /// Counts a batch until its reservation is dropped. If its thread must wait for that, this also returns a channel
+    /// that closes then.
+    fn add(&self, bytes: usize) -> (Reservation, Option<mpsc::Receiver<()>>) {
+        if bytes <= SMALL_REPLY_BYTES_MAX {
+            return (Reservation::default(), None);
+        }
+        let share = Reservation::adding(bytes, &self.0);
+        if bytes <= UNTAKEN_BYTES_MAX && self.0.load(Relaxed) <= POOL_UNTAKEN_BYTES_MAX {
+            return (share, None);
+        }
+        let (receipt, taken) = mpsc::channel();
+        (Reservation::holding((share, receipt)), Some(taken))
     }
 }
 
@@ -339,5 +366,25 @@ impl Work for Finisher {
 
     fn deliver(&self, _since: Instant, answers: Vec<Self::Output>) {
         self.mailbox.post(ReaderEvent::Served(answers));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_waits_once_replies_that_were_delivered_one_by_one_add_up() {
+        let untaken = Untaken::default();
+        let fitting = POOL_UNTAKEN_BYTES_MAX / UNTAKEN_BYTES_MAX;
+        let earlier: Vec<_> = (0..fitting).map(|_| untaken.add(UNTAKEN_BYTES_MAX)).collect();
+        assert!(earlier.iter().all(|(_, taken)| taken.is_none()));
+
+        let (share, taken) = untaken.add(UNTAKEN_BYTES_MAX);
+        let taken = taken.expect("the thread waits");
+        assert_eq!(taken.try_recv(), Err(mpsc::TryRecvError::Empty));
+        drop((earlier, share));
+        assert_eq!(taken.try_recv(), Err(mpsc::TryRecvError::Disconnected));
+        assert!(untaken.add(UNTAKEN_BYTES_MAX).1.is_none());
     }
 }
