@@ -11,4 +11,4 @@ That includes the error of a whole stream. The broadcast then ends, and tells no
 
 **Tests** `a_proxys_watch_that_loses_its_right_is_resumed_and_gets_the_error_that_it_passes_on` and `proxied-watch-is-silent-after-a-revocation`, which both failed before the fix.
 
-**Cost** A direct Go client that sets both options saw "compacted" too, until [the rule was replaced](a-direct-watch-was-told-compacted.md).
+**Cost** A direct Go client that sets both options [sees "compacted" too](a-direct-watch-was-told-compacted.md), unless it requires a leader.

@@ -1,5 +1,7 @@
 # A node recognises etcd's proxy by its probe
 
+**This was undone,** because [the probes stop](../bugs/the-proxys-probes-stop.md).
+
 The proxy's clients see no error of a watch but "compacted", which is false if the watch has lost its right. We told that to every watcher with the proxy's two options and a start after revision 1.
 That was [false for direct clients, and still missed some of the proxy's](../bugs/a-direct-watch-was-told-compacted.md).
 

@@ -229,13 +229,6 @@ async fn watch_like_proxy(client: &Client, start_revision: i64) -> Answers {
     client.stream_framed(method::WATCH, grpc::encode(&request)).await.unwrap()
 }
 
-/// The watch with which the proxy notices the loss of the leader.
-async fn probe_like_proxy(client: &Client) {
-    next(&mut watch(&client.with_login(None), &["__lostleader"], i64::MAX - 2).await)
-        .await
-        .unwrap();
-}
-
 async fn assert_ends_as_compacted(mut stream: Answers, cause: &str) {
     assert!(!next(&mut stream).await.unwrap().canceled);
     let end = next(&mut stream).await.unwrap();
@@ -247,7 +240,6 @@ async fn assert_ends_as_compacted(mut stream: Answers, cause: &str) {
 async fn a_proxys_watch_whose_token_has_ended_gets_the_one_error_that_it_passes_on() {
     let cluster = with_users(1).await;
     let client = sales(&cluster.nodes[0]).with_login(None).with_metadata(&[GO, ("token", "ended")]);
-    probe_like_proxy(&client).await;
     assert_ends_as_compacted(watch_like_proxy(&client, 2).await, "invalid auth token").await;
 }
 
@@ -261,7 +253,6 @@ async fn a_proxys_watch_that_loses_its_right_is_resumed_and_gets_the_error_that_
     as_root(&cluster.nodes[0], "put fare 9").await;
     assert_says(&format!("{:?}", next(&mut stream).await.unwrap_err()), "Unavailable");
 
-    probe_like_proxy(&client).await;
     for start in [revision, 1, 0] {
         assert_ends_as_compacted(watch_like_proxy(&client, start).await, DENIED).await;
     }
@@ -289,7 +280,7 @@ async fn a_direct_watch_with_the_proxys_options_is_told_that_it_lacks_the_right(
     let cluster = with_users(1).await;
     as_root(&cluster.nodes[0], "role revoke-permission seller fare").await;
     let client = sales(&cluster.nodes[0]);
-    for client in [client.with_metadata(&[GO]), client] {
+    for client in [client.with_metadata(&[GO, ("hasleader", "true")]), client] {
         let refusal = next(&mut watch_like_proxy(&client, 2).await).await.unwrap();
         assert!(refusal.canceled && refusal.compact_revision == 0, "{refusal:?}");
         assert_says(&refusal.cancel_reason, DENIED);

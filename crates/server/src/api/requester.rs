@@ -38,7 +38,6 @@ struct Connection {
     /// How many logins it has tried. The one that is under way holds the lock.
     logins: tokio::sync::Mutex<u64>,
     has_begun_backup: AtomicBool,
-    is_proxy: AtomicBool,
     /// The principal of its last login, and about when that was last used.
     own_login: Mutex<Option<(Principal, u64)>>,
 }
@@ -51,7 +50,6 @@ impl Requester {
             from,
             logins: tokio::sync::Mutex::default(),
             has_begun_backup: false.into(),
-            is_proxy: false.into(),
             own_login: Mutex::default(),
         };
         Self(Arc::new((principal, Arc::new(connection))))
@@ -107,15 +105,6 @@ impl Requester {
     /// Notes a call of a backup, and returns whether it is the first of its connection.
     pub fn begins_backup(&self) -> bool {
         !self.0.1.has_begun_backup.swap(true, Relaxed)
-    }
-
-    /// Notes that its connection comes from etcd's gRPC proxy. That changes the form of a refusal, and gives no right.
-    pub fn note_proxy(&self) {
-        self.0.1.is_proxy.store(true, Relaxed);
-    }
-
-    pub fn is_proxy(&self) -> bool {
-        self.0.1.is_proxy.load(Relaxed)
     }
 
     /// Waits until its connection has no other login under way. Also returns how many it has had.

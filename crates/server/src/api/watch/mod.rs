@@ -31,6 +31,7 @@ use tokio::task::yield_now;
 
 pub(super) use self::library::Library;
 use self::progress::Confirmations;
+use self::proxy::ProxySigns;
 use self::requests::{Asked, Asking};
 use self::rights::{FIRST_REVISION, Rights};
 use self::sending::Reserving;
@@ -43,7 +44,8 @@ const STREAM_BYTES: usize = 3 << 10;
 
 /// Accepts a `Watch` call, and hands it to the thread that runs every stream.
 pub(super) fn start(service: &Arc<Service>, mut call: Call, needs_leader: bool, library: Library) {
-    let rights = Rights::new(call.requester().clone(), library == Library::Go);
+    let signs = ProxySigns::new(library == Library::Go, needs_leader);
+    let rights = Rights::new(call.requester().clone(), signs);
     if let Err(refusal) =
         watch_hub::access(&service.backend).and_then(|_| call.charge().settle(STREAM_BYTES))
     {
@@ -108,7 +110,7 @@ impl Stream<'_> {
             };
             tokio::select! {
                 asked = asking.next() => {
-                    if Box::pin(self.answer(asked?, &mut confirmations)).await?.is_break() {
+                    if self.answer(asked?, &mut confirmations)?.is_break() {
                         return Ok(());
                     }
                     yield_now().await;
@@ -131,7 +133,7 @@ impl Stream<'_> {
     }
 
     /// Answers requests in one piece, up to any that fails the stream. Breaks if the client needs a new stream.
-    async fn answer(
+    fn answer(
         &mut self,
         asked: Asked,
         confirmations: &mut Confirmations<'_>,
@@ -140,7 +142,7 @@ impl Stream<'_> {
         self.confirm_rights(&policy)?;
         for (request, _) in &asked.requests {
             if let RequestUnion::CreateRequest(create) = request {
-                self.rights.identify_client(&policy, create).await;
+                self.rights.identify_client(create);
             }
         }
         let (hub, id, shown) = (&self.service.watches, self.id, self.shown_revision());

@@ -23,8 +23,8 @@ pub(super) struct Rights {
 }
 
 impl Rights {
-    pub fn new(requester: Requester, is_go: bool) -> Self {
-        Self { requester, checked: 0, signs: ProxySigns::new(is_go) }
+    pub fn new(requester: Requester, signs: ProxySigns) -> Self {
+        Self { requester, checked: 0, signs }
     }
 
     /// Ends the stream at a new watcher, if its token has expired. Stock clients then log in again.
@@ -41,22 +41,17 @@ impl Rights {
         Some(why)
     }
 
-    /// Finds out whether the client is etcd's gRPC proxy, if this watcher is to be refused.
-    pub async fn identify_client(&mut self, policy: &Policy, request: &WatchCreateRequest) {
-        self.signs.note(&self.requester, request);
-        let may_probe = policy.is_on() && self.signs.may_be_proxy();
-        if may_probe && self.check(policy, watched_by(request)).is_err() {
-            self.signs.await_probe(&self.requester).await;
-        }
+    /// Notes what a new watcher shows of its client.
+    pub fn identify_client(&mut self, request: &WatchCreateRequest) {
+        self.signs.note(request);
     }
 
     /// Whether a refusal takes the form of "compacted", which alone the proxy passes on.
     ///
-    /// While users are off the proxy does not repeat its probe, and only a missing span is refused. A watcher that
-    /// it resumes there began before the rescue, so its history is indeed gone.
+    /// While users are off, only a missing span is refused. A watcher that the proxy resumes there began before the
+    /// rescue, so its history is indeed gone.
     pub fn refuses_as_compacted(&self, policy: &Policy, is_history_gone: bool) -> bool {
-        self.signs.may_be_proxy()
-            && (self.requester.is_proxy() || (is_history_gone && !policy.is_on()))
+        self.signs.may_be_proxy() && (policy.is_on() || is_history_gone)
     }
 
     /// A refusal that etcd lacks must end the stream, unless its client notices a refused watcher: see `Hub::create`.
