@@ -35,9 +35,10 @@ def flip_in_entry(node: Node, value: bytes, mask: int) -> int:
 @case("leader-resends-a-corrupt-short-value", count=3, mode="strict", later=0)
 @case("leader-resends-a-corrupt-short-value-relaxed", count=3, mode="relaxed", later=0)
 @case("follower-serves-its-leaders-corrupt-short-value", count=5, mode="strict", later=20)
-def corrupt_short_value(rig: Rig, count: int, mode: str, later: int) -> str:
+@case("follower-keeps-its-leaders-corrupt-short-value", count=3, mode="strict", later=20, stops_third=True)
+def corrupt_short_value(rig: Rig, count: int, mode: str, later: int, stops_third: bool = False) -> str:
     """A follower restarts, and misses a put of a short value, and perhaps later ones. A bit of that value flips in the leader's memory
-    (disarmed: none). No node may show the wrong value, halt or set its data aside, and the cluster must take writes."""
+    (disarmed: none). The third node may be stopped next. No node may show the wrong value, halt or set its data aside, and the cluster must take writes."""
     leader, *_, away = nodes = by_role(rig.cluster(count, durability=mode))
     rig.expects_corrupt_row = rig.armed  # the leader stops if it is asked for that row, as the runbook says
     value = b"alice-" + os.urandom(8).hex().encode()
@@ -48,16 +49,19 @@ def corrupt_short_value(rig: Rig, count: int, mode: str, later: int) -> str:
     time.sleep(3)
     print(control(flip_in_entry(leader, value, int(rig.armed)), "the value is not in the leader's memory"), "copies")
     premise(by_role(nodes[:-1])[0] is leader, "the leader changed")
+    if stops_third:
+        nodes[1].stop(signal.SIGTERM)
     start([away])
-    wrong, end = set(), now() + 15
+    wrong, times, end = set(), [], now() + 15
 
     def read(options):
         while now() < end:
             if (reply := away.etcd.get(KEY, *options, timeout=1)) and reply.rows().get(KEY, value) != value:
                 wrong.add(("serializable" if options else "linearizable", reply.rows()[KEY]))
+                times.append(now())
             time.sleep(0.005)
     each(read, ((), (LOCAL,)))
-    require(not wrong, f"{away}, whose memory is sound, answers {sorted(wrong)} for {value}")
+    require(not wrong, lambda: f"for {max(times) - min(times):.1f} s, {away}, whose memory is sound, answers {sorted(wrong)} for {value}")
     start(n for n in nodes if n.exited())
     withdrawn = [n for n in nodes if re.search("has stopped serving|aside to rejoin", n.log.read_text())]
     takes_writes = until(lambda: any(n.etcd.put("later", "", 1) for n in nodes), 30)
