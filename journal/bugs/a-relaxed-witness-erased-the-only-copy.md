@@ -14,3 +14,14 @@ No format changes, since the identity and the directive had that field.
 **Test.** `a_relaxed_witness_keeps_its_data_although_the_others_have_trimmed_their_logs`, with the mutant `NoOpeningsIfRelaxed`. The model of rollbacks has no trimmed logs, so the rule is not in it.
 
 **Cost.** A relaxed node's identity and directives grow by one hash for each of up to 1,024 terms, as a strict node's do.
+
+## Two gaps of that fix
+
+A second tester of the core found both. In each, a term was opened twice, and the witness still erased its copy.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| `relaxed-witness-crashes-soon-after-an-election` | It compares only the terms up to its saved commit, and that save could wait for 2.1 s. | A term's first commit is saved at the next tick, unless the disk hangs. | The simulator's `a_relaxed_witness_keeps_its_data_although_it_crashed_soon_after_the_election`, with the mutant `SaveCommitTermLate` |
+| `relaxed-witness-ran-the-released-version` | Version 0.1 recorded no openings in relaxed mode. | A start takes the state's last opening, unless it knows a later one. | `a_relaxed_node_takes_an_opening_from_its_state_unless_it_knows_a_later_one` |
+
+That costs one earlier save in each term. A term that version 0.1 has only in its log, and not in its state, is still not compared.

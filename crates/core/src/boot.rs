@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use tidemark_kv::{Opening, Progress};
-use tidemark_log::{Error, Found, Position};
+use tidemark_log::{Error, Found, Mode, Position};
 use tidemark_replica::{Boot, BootError, Config, Replica, Start, StateFound};
 
 /// The directory of a log that is not open yet.
@@ -68,7 +68,8 @@ pub(crate) fn recover<S: Storage>(
     let (start, progress) = loop {
         let (progress, membership) = storage.state()?;
         let is_ahead = progress.position.index > found.terms.last().index;
-        let opening = if is_ahead { storage.opening() } else { None };
+        let is_needed = is_ahead || config.mode == Mode::Relaxed;
+        let opening = if is_needed { storage.opening() } else { None };
         let state = StateFound { applied: progress.position, membership, opening };
         match tidemark_replica::boot(&config, &found, state)? {
             Boot::Start(start) => break (*start, progress),

@@ -32,7 +32,7 @@ pub struct StateFound {
     pub applied: Position,
     /// The payload of the last membership entry applied.
     pub membership: Option<Bytes>,
-    /// The first entry of the last term applied. It is needed only if the state is ahead of the log.
+    /// The first entry of the last term applied. A strict node needs it only if the state is ahead of the log.
     pub opening: Option<Opening>,
 }
 
@@ -142,7 +142,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     if let Some(complaint) = complaint {
         tracing::warn!("nothing vouches for the disk. {complaint}");
     }
-    recall_opening(&mut identity, &state);
+    recall_opening(&mut identity, found, &state);
     recall_commit(&mut identity, found);
     note_verdict(config.mode, found, &mut identity);
     rollback::note_start(&mut identity, process, (term, vote.is_some()), found.terms.last().index);
@@ -298,9 +298,12 @@ fn stay_in_cluster_of_state(identity: &mut Identity, state: &StateFound) {
 ///
 /// E has the only copies of some sales, and loses its log. A majority that was rolled back leads that term
 /// again. If E had nothing to compare, it would take their entries or their state, and tell nobody.
-fn recall_opening(identity: &mut Identity, state: &StateFound) {
+/// So it would as a relaxed node that has run version 0.1, which kept no such record beside the state's.
+fn recall_opening(identity: &mut Identity, found: &Found, state: &StateFound) {
     mutant!(ForgetOpeningWithLog => return);
-    if let Some(opening) = state.opening.filter(|_| identity.mode().is_some()) {
+    let is_ahead = state.applied.index > found.terms.last().index;
+    let is_news = |it: &Opening| is_ahead || identity.openings.end_before(it.term);
+    if let Some(opening) = state.opening.filter(|it| identity.mode().is_some() && is_news(it)) {
         if identity.openings.get(opening.term) == Some(opening.hash) {
             identity.history.commit_pending(&identity.pending_terms, state.applied);
         }

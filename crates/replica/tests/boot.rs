@@ -174,6 +174,22 @@ fn a_wrong_history_is_wiped_and_a_foreign_state_discarded() {
 }
 
 #[test]
+fn a_relaxed_node_takes_an_opening_from_its_state_unless_it_knows_a_later_one() {
+    let mut found = member(Mode::Relaxed, |_| {});
+    found.terms = tidemark_log::Terms::new(at(4, 20));
+    let mut start_with = |term: u64, hash| {
+        let opening = Some(tidemark_kv::Opening { term: Term(term), hash });
+        let state = StateFound { applied: at(term, 10), membership: None, opening };
+        found.meta = start(Mode::Relaxed, &found, state).meta();
+        serde_json::from_slice::<serde_json::Value>(&found.meta.host).unwrap()["openings"]
+            .to_string()
+    };
+    assert_eq!(start_with(3, 33), "[[3,33]]");
+    assert_eq!(start_with(4, 44), "[[3,33],[4,44]]");
+    assert_eq!(start_with(3, 33), "[[3,33],[4,44]]");
+}
+
+#[test]
 fn a_command_line_that_contradicts_the_disk_is_refused() {
     let refusal = |found| boot(&config(Mode::Strict), &found, StateFound::default()).unwrap_err();
     assert!(matches!(refusal(member(Mode::Relaxed, |_| {})), BootError::OtherMode(Mode::Relaxed)));

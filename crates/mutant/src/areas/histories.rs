@@ -75,6 +75,8 @@ macro_rules! histories {
             HaltForStandIn,
             /// A relaxed node does not record who opened each term.
             NoOpeningsIfRelaxed,
+            /// A relaxed node is in no hurry to save its first commit of a term.
+            SaveCommitTermLate,
             /// A node does not compare its record of terms with that of a disk which has given up its id.
             IgnoreRecordOfUnseated,
             /// A leader goes on although a member has more entries of its term than it has itself.

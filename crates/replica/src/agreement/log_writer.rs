@@ -95,6 +95,8 @@ fn note_void_entries(cx: &mut Context, entries: &[Entry]) {
 pub(crate) struct LogWriter {
     saved_term_and_vote: (Term, Option<u64>),
     saved_at: u64,
+    /// The term of the commit that the last save has recorded.
+    saved_commit_term: Term,
     last_sync: Ticket,
     /// The commit that the last append or sync has taken to the ack mark, and its tick.
     marked_commit: (Index, u64),
@@ -107,6 +109,7 @@ impl LogWriter {
         Self {
             saved_term_and_vote: (cx.raft.term(), cx.raft.vote()),
             saved_at: 0,
+            saved_commit_term: cx.identity.committed.term,
             last_sync: Ticket(0),
             marked_commit: (cx.identity.committed.index, 0),
             restart_after: None,
@@ -130,8 +133,8 @@ impl LogWriter {
     pub fn tick(&mut self, cx: &mut Context) {
         cx.durability.tick();
         Self::note_commit(cx);
-        let is_due = cx.now >= self.saved_at + LAZY_SAVE_TICKS && cx.durability.stuck_ticks() < 2;
-        if is_due && cx.requested_save() == Some(Urgency::Lazy) {
+        let is_due = cx.now >= self.saved_at + LAZY_SAVE_TICKS || self.has_unsaved_commit_term(cx);
+        if is_due && cx.durability.stuck_ticks() < 2 && cx.requested_save() == Some(Urgency::Lazy) {
             self.save(cx);
         }
         // A log that has fallen idle writes one more ack mark, for its last commit.
@@ -139,6 +142,15 @@ impl LogWriter {
         if cx.mode() == Mode::Strict && cx.durable_commit() > marked && cx.now > at + 1 {
             self.sync(cx);
         }
+    }
+
+    /// After a crash, a relaxed node compares only the terms in which it has saved a commit.
+    ///
+    /// X is killed a second after the first sales of term 3. The others are rolled back, and open term 3 again.
+    /// With a commit of term 2, X would see no difference, take their state, and erase the only copy.
+    fn has_unsaved_commit_term(&self, cx: &Context) -> bool {
+        mutant!(SaveCommitTermLate => return false);
+        cx.mode() == Mode::Relaxed && cx.identity.committed.term > self.saved_commit_term
     }
 
     /// Puts how far the log is committed and durable into the identity, to be saved before long.
@@ -201,6 +213,7 @@ impl LogWriter {
         let (term, vote) = (cx.raft.term(), cx.raft.vote());
         self.saved_term_and_vote = (term, vote);
         self.saved_at = cx.now;
+        self.saved_commit_term = cx.identity.committed.term;
         cx.identity.note_running(cx.time_of_day / 1_000_000);
         let meta = Meta { term, vote, host: cx.identity.encode() };
         let ticket = if is_binding {

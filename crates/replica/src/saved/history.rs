@@ -167,6 +167,11 @@ impl Openings {
         self.0.iter().find(|(known, _)| *known == term).map(|(_, hash)| *hash)
     }
 
+    /// Whether none is of `term` or a later one.
+    pub fn end_before(&self, term: Term) -> bool {
+        self.0.last().is_none_or(|(last, _)| *last < term)
+    }
+
     /// Those of `term` and later ones.
     pub fn since(&self, term: Term) -> Self {
         Self(self.0.iter().copied().filter(|(opened, _)| *opened >= term).collect())

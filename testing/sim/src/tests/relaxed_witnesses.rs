@@ -6,7 +6,7 @@ use tidemark_log::Mode::Relaxed;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{MessageKind, Rejoin};
 
-use super::scenario::{A_WHILE, CAUGHT, LONG};
+use super::scenario::{A_WHILE, CAUGHT, LONG, is_append};
 use crate::checks::votes::VoteChecker;
 use crate::faults::{Fault, Stop};
 use crate::plan::Plan;
@@ -20,8 +20,21 @@ fn elect_again(world: &mut World, voters: &[usize]) -> Checked {
     world.until("a later term commits", |it| it.history.last_committed().term > term)
 }
 
-/// Returns whether the witness sets its data aside. If the others `skip_terms`, their first elections fail.
-fn keeps_its_data(skip_terms: bool, mutant: Option<Mutant>) -> Checked<bool> {
+fn is_vote(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::Replica(it) if it.kind() == MessageKind::Vote)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Twist {
+    None,
+    /// After the rollback, the first elections fail.
+    SkippedTerms,
+    /// The power fails a few ticks after the first writes of the term.
+    EarlyCrash,
+}
+
+/// Returns whether the witness sets its data aside.
+fn keeps_its_data(twist: Twist, mutant: Option<Mutant>) -> Checked<bool> {
     let _activation = tidemark_mutant::activate(mutant);
     let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Relaxed, 3) };
     let world = &mut World::new(plan);
@@ -35,9 +48,23 @@ fn keeps_its_data(skip_terms: bool, mutant: Option<Mutant>) -> Checked<bool> {
     world.back_up(&old)?;
     let snapshot = world.history.last_committed();
     all.iter().try_for_each(|&machine| world.boot(machine))?;
-    world.run_for(A_WHILE)?;
-    world.write(witness, 3)?;
-    world.run_for(2 * A_WHILE)?;
+    if twist == Twist::EarlyCrash {
+        // Its entries arrive after the election's saves, any of which would have recorded their commit too.
+        world.network.drop_if(move |from, to, it| {
+            (from == witness && is_vote(it)) || (to == witness && is_append(it))
+        });
+        world
+            .until("a later term commits", |it| it.history.last_committed().term > snapshot.term)?;
+        world.run_for(A_WHILE / 10)?;
+        world.network.remove_filter();
+        world.until("it commits", |it| it.node(witness).committed().term > snapshot.term)?;
+        world.write(witness, 3)?;
+        world.run_for(A_WHILE / 5)?;
+    } else {
+        world.run_for(A_WHILE)?;
+        world.write(witness, 3)?;
+        world.run_for(2 * A_WHILE)?;
+    }
     world.switch_off(&all)?;
     world.run_for(A_WHILE)?;
 
@@ -46,9 +73,7 @@ fn keeps_its_data(skip_terms: bool, mutant: Option<Mutant>) -> Checked<bool> {
     world.calls.forget_revisions();
     world.votes = VoteChecker::default();
     world.machines[witness].was_restored = true;
-    world.network.drop_if(move |_, _, it| {
-        skip_terms && matches!(it, PeerMessage::Replica(it) if it.kind() == MessageKind::Vote)
-    });
+    world.network.drop_if(move |_, _, it| twist == Twist::SkippedTerms && is_vote(it));
     old.iter().try_for_each(|&machine| adopt(world, machine))?;
     world.run_for(2 * A_WHILE)?;
     world.network.remove_filter();
@@ -66,19 +91,27 @@ fn keeps_its_data(skip_terms: bool, mutant: Option<Mutant>) -> Checked<bool> {
     Ok(sets_aside(world))
 }
 
-#[test]
-pub fn a_relaxed_witness_keeps_its_data_although_the_others_have_trimmed_their_logs() {
-    assert!(keeps_its_data(false, None).unwrap());
+fn keeps_its_data_unless(mutant: Mutant, twist: Twist) {
+    assert!(keeps_its_data(twist, None).unwrap());
     if tidemark_mutant::ENABLED {
-        let mutant = Mutant::NoOpeningsIfRelaxed;
-        assert!(!keeps_its_data(false, Some(mutant)).unwrap());
+        assert!(!keeps_its_data(twist, Some(mutant)).unwrap());
         CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
     }
+}
+
+#[test]
+pub fn a_relaxed_witness_keeps_its_data_although_the_others_have_trimmed_their_logs() {
+    keeps_its_data_unless(Mutant::NoOpeningsIfRelaxed, Twist::None);
+}
+
+#[test]
+pub fn a_relaxed_witness_keeps_its_data_although_it_crashed_soon_after_the_election() {
+    keeps_its_data_unless(Mutant::SaveCommitTermLate, Twist::EarlyCrash);
 }
 
 /// A known issue. No term was opened twice, and a relaxed node does not record where its terms have ended.
 #[test]
 #[should_panic(expected = "it erases the only copy")]
 fn a_relaxed_witness_keeps_its_data_although_no_term_was_repeated() {
-    assert!(keeps_its_data(true, None).unwrap(), "it erases the only copy");
+    assert!(keeps_its_data(Twist::SkippedTerms, None).unwrap(), "it erases the only copy");
 }
