@@ -9,7 +9,7 @@ from rig import *
 
 from cases import case
 
-from .record import ALL_FAULTS, Machine
+from .record import ALL_FAULTS, CRASHES, Machine
 from .record_features import AllFeatures
 
 REFUSALS = ("A newer release", "an upgrade has been finished")
@@ -72,12 +72,14 @@ class Upgrading(AllFeatures):
 
 
 @case("record-rolling-upgrade")
-def rolling_upgrade(rig):
+@case("record-rolling-upgrade-relaxed", mode="relaxed")
+@case("record-rolling-upgrade-3", count=3)
+def rolling_upgrade(rig, count=5, mode="strict"):
     """As record-all-features, and each start of a node draws the old program or the new one. From half time on, a careless operator
     keeps running `upgrade finish` as well. Besides the other checks, no old program may refuse a disk before that, and every node
     must end at the new version."""
     old, new = programs(rig)
-    run, finishers = Upgrading(rig, 5, "strict", memory_limit="256MiB"), []
+    run, finishers = Upgrading(rig, count, mode, memory_limit="256MiB"), []
     seconds = int(os.environ.get("RECORD_SECONDS", 80))
 
     def draw_program():
@@ -105,7 +107,9 @@ def rolling_upgrade(rig):
     for n in run.nodes:
         n.draw_program, n.may_be_finished = draw_program, lambda: bool(finishers)
     run.read_everything = end_upgrade
-    run.play(ALL_FAULTS, "--rate=1000 --keys=5000 --connections=15", seconds=seconds, between=operate)
+    # A relaxed cluster keeps its power, because it could lose a grant.
+    faults = ALL_FAULTS if mode == "strict" else [it for it in CRASHES if it != "crash_loop"]
+    run.play(faults, "--rate=1000 --keys=5000 --connections=15", seconds=seconds, between=operate)
     return run.verdict()
 
 
