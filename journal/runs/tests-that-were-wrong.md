@@ -1006,3 +1006,10 @@ CI refused a commit for the first. We found the others by repeating the suite at
 | `a_cluster_that_ends_under_load_…` without `OLD_BINARY` | A start may read half as much as the state holds. That count includes the log's end, which took 8 to 19 MB of the 16, depending on how long the load had run. | The state has 80 MB instead of 32. The share is still a half, so the allowance in bytes is larger. The stored clusters keep the old size. |
 | `late-campaign-arrives-after-the-win`, `late-campaign-replaces-the-retrys-value` | They sent SIGSTOP, and at once a call that the node was not to answer. A process stops only once one of its threads has taken the signal: on a busy machine, 4 of 600 such calls were answered. The first case then ended with a broken set-up, which fails `make test`. | They wait until the kernel reports the stop. Then 0 of 600 were answered. All else is unchanged. |
 | The two tests `a_proxys_watch_*` of rights, again | They sent a probe, which [the real proxy stops doing](../bugs/the-proxys-probes-stop.md). | They require the same without it. `a_direct_watch_with_the_proxys_options_is_told_that_it_lacks_the_right` is weaker: its Go client now requires a leader. The other Go client is a known issue, whose case is unchanged. |
+
+## Cases of a relaxed witness
+
+| Test | What was wrong | What changed |
+|---|---|---|
+| `relaxed-witness-returns-*` | If the witness happened to lead, they could meet the open bug of a term that is not opened twice. | The witness is a follower. A new case, which is expected to fail, makes it the leader. |
+| `relaxed-witness-crashes-soon-after-an-election` | Its set-up required the missing save, which was the bug. | That requirement is gone. Without the fix, it fails in about a third of its runs. |

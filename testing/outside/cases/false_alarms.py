@@ -290,10 +290,15 @@ def donor_without_history(rig: Rig, way: str, is_released: bool = False) -> str:
 @case("strict-witness-returns-to-a-rolled-back-majority", durability="strict", is_compacted=False)
 @case("relaxed-witness-returns-on-a-moved-disk", durability="relaxed", is_compacted=True, is_moved=True)
 @case("strict-witness-returns-on-a-moved-disk", durability="strict", is_compacted=True, is_moved=True)
-def witness_of_replaced_disks(rig: Rig, durability: str, is_compacted: bool, is_moved: bool = False) -> str:
+@case("relaxed-leader-returns-to-a-rolled-back-majority", durability="relaxed", is_compacted=True, has_led=True)
+def witness_of_replaced_disks(rig: Rig, durability: str, is_compacted: bool, is_moved: bool = False, has_led: bool = False) -> str:
     """Four of five voters go back to copies from an orderly stop (disarmed: they only reboot), and sell the slots again. Each then gets a new disk, or the fifth's is moved.
     The fifth returns with the first sales. It must keep them, and show none. The others must go on serving."""
-    *voters, x = nodes = rig.cluster(5, durability=durability)
+    nodes = rig.cluster(5, durability=durability)
+    if durability == "relaxed":
+        # If the fifth leads, the first sales can have the term of the copies, and that is not opened again.
+        nodes = by_role(nodes)[::-1 if has_led else 1]
+    *voters, x = nodes
     a = voters[0]
     stop(voters, signal.SIGTERM)
     for n in voters:

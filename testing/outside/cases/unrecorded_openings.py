@@ -1,7 +1,6 @@
 """A relaxed witness of a term that was opened twice, whose record does not show that."""
 
 import os
-import re
 import signal
 import time
 
@@ -32,10 +31,6 @@ def unrecorded_opening(rig: Rig, way: str) -> str:
         time.sleep(0.3)
         x.stop()
     stop(nodes, signal.SIGTERM)
-    saved = [it for data in x.log_files().values() for it in re.findall(rb'"openings":(\[.*?\]),"base":.*?"committed":\{"term":(\d+)', data)]
-    print("the first sales have the term", first_term, "and its identity has the openings and the committed term", saved)
-    if way == "crash" and rig.armed:
-        premise(all(int(it[1]) < first_term for it in saved), "it has saved a commit of that term")
     for n in nodes:
         n.binary = None
     for n in voters:

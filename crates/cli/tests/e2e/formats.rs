@@ -113,7 +113,7 @@ pub fn write_log(
 
 #[tokio::test]
 async fn a_stored_data_directory_and_backup_are_still_read() {
-    for archive in [READABLE, "state-2", "state-3", "state-4"] {
+    for archive in [READABLE, "state-2-identity-1", "state-2", "state-3", "state-4"] {
         assert_is_read(archive).await;
     }
 }
