@@ -27,3 +27,5 @@ We did not make each step conditional on the count of changes, because any unrel
 **Tests** The case, and `a_role_is_neither_revoked_nor_deleted_once_the_client_has_gone`.
 
 **Cost** A client with a short deadline has to repeat the deletion until it succeeds.
+
+A tester of that fix found that the steps ignored the call's deadline, if its cancellation was lost. They now end there too. `timed-out-deletion-takes-the-new-role` failed 3 of 3 runs before, and passes. No lower test shows it.

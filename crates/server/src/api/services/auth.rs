@@ -1,7 +1,9 @@
 //! etcd's `Auth` service. A password goes no further than this node, which passes on only its hash.
 
 use std::sync::Arc;
+use std::time::Instant;
 
+use http::request::Parts;
 use prost::Message;
 use sha2::{Digest, Sha256};
 use tidemark_core::Failure;
@@ -16,12 +18,14 @@ use crate::api::handler::Handler;
 use crate::api::passwords::Attempt;
 use crate::api::requester::{Requester, issue_token};
 use crate::api::service::Service;
+use crate::api::services::kv::timeout_of;
 use crate::api::{audit, decode, verifiers};
 
 /// A role that is deleted in steps is revoked from so many users between two tries.
 const REVOCATIONS_PER_TRY: usize = 64;
 
-pub(in crate::api) fn method(path: &str) -> Option<Handler> {
+pub(in crate::api) fn method(head: &Parts) -> Option<Handler> {
+    let path = head.uri.path();
     let handler = match path {
         method::AUTHENTICATE => {
             Handler::unary_for(|service, who, it| log_in(service, who, it, false))
@@ -56,7 +60,7 @@ pub(in crate::api) fn method(path: &str) -> Option<Handler> {
         method::ROLE_ADD => {
             change(|it: pb::AuthRoleAddRequest| Change::new(Action::RoleAdd, "", &it.name))
         }
-        method::ROLE_DELETE => Handler::new(serve_role_deletion).taking_effect(),
+        method::ROLE_DELETE => role_deletion(head).taking_effect(),
         method::ROLE_GRANT_PERMISSION => change(|it: pb::AuthRoleGrantPermissionRequest| {
             Change::new(Action::RoleGrantPermission, "", &it.name).with_permission(it.perm)
         }),
@@ -109,15 +113,19 @@ fn conclude(
     })
 }
 
-async fn serve_role_deletion(service: Arc<Service>, mut call: Call) {
-    match delete_role(&service, &mut call).await {
-        Ok(reply) => call.answer(&reply, &service.metrics),
-        Err(why) => call.fail(&why, &service.metrics),
-    }
+fn role_deletion(head: &Parts) -> Handler {
+    let timeout = timeout_of(head);
+    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    Handler::new(async move |service, mut call| {
+        match delete_role(&service, &mut call, deadline).await {
+            Ok(reply) => call.answer(&reply, &service.metrics),
+            Err(why) => call.fail(&why, &service.metrics),
+        }
+    })
 }
 
 /// The role's users lose it in the same entry. If their rows do not fit in one, it is first revoked from some of them.
-async fn delete_role(service: &Service, call: &mut Call) -> Changed {
+async fn delete_role(service: &Service, call: &mut Call, deadline: Option<Instant>) -> Changed {
     let pb::AuthRoleDeleteRequest { role } = call.request().await.and_then(decode::small)?;
     let who = call.requester().clone();
     let send = |change| service.backend.command::<()>(&who, Command::ChangeUsers(change));
@@ -126,18 +134,19 @@ async fn delete_role(service: &Service, call: &mut Call) -> Changed {
     if outcome == Err(Refusal::WriteTooLarge.into()) {
         let policy = service.backend.store.policy();
         let users: Vec<_> = policy.users_with(&role).collect();
-        outcome =
-            delete_in_steps(&role, &users, send, || call.is_abandoned()).await.map_err(|why| {
-                let code = why.code();
-                Failure::OutcomeUnknown(format!(
-                    "some users may have lost the role ({code:?}): delete it again"
-                ))
-            });
+        let is_abandoned =
+            || call.is_abandoned() || deadline.is_some_and(|it| it <= Instant::now());
+        outcome = delete_in_steps(&role, &users, send, is_abandoned).await.map_err(|why| {
+            let code = why.code();
+            Failure::OutcomeUnknown(format!(
+                "some users may have lost the role ({code:?}): delete it again"
+            ))
+        });
     }
     conclude(service, &who, &format!("{deletion:?}"), outcome)
 }
 
-/// Revokes a role from its `users` until its deletion fits in one entry. No step begins once the client has gone.
+/// Revokes a role from its `users` until its deletion fits in one entry. No step begins once the client has gone, or its time is up.
 ///
 /// A client times out, deletes the role with a second call, and creates it again. If the first call went on, it would
 /// revoke and delete the new role.

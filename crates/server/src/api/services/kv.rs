@@ -72,7 +72,7 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
             head.uri.path(),
             method::PUT | method::TXN | method::RANGE | method::DELETE_RANGE
         ),
-        timeout: head.headers.get("grpc-timeout").and_then(parse_timeout),
+        timeout: timeout_of(head),
     }))
 }
 
@@ -104,8 +104,13 @@ fn range_count(head: &Parts) -> Result<RangeCount, Failure> {
     }
 }
 
+/// The time that a call's client has given it.
+pub(in crate::api) fn timeout_of(head: &Parts) -> Option<Duration> {
+    head.headers.get("grpc-timeout").and_then(parse_timeout)
+}
+
 /// Reads a `grpc-timeout` header: up to eight digits and a unit.
-pub(in crate::api) fn parse_timeout(header: &HeaderValue) -> Option<Duration> {
+fn parse_timeout(header: &HeaderValue) -> Option<Duration> {
     let (unit, digits) = header.as_bytes().split_last().filter(|(_, digits)| digits.len() <= 8)?;
     let count: u64 = std::str::from_utf8(digits).ok()?.parse().ok()?;
     Some(match unit {

@@ -26,7 +26,7 @@ use crate::api::caller::{Terms, encoded, mismatched_reply};
 use crate::api::handler::Handler;
 use crate::api::requester::Requester;
 use crate::api::service::Service;
-use crate::api::services::kv::parse_timeout;
+use crate::api::services::kv::timeout_of;
 use crate::api::{decode, leaderless};
 
 /// What a call's task takes while it waits.
@@ -43,7 +43,7 @@ pub(super) fn handler<Q: Message + Default + 'static, A: Message + 'static>(
     head: &Parts,
     serve: Serve<Q, A>,
 ) -> Handler {
-    let timeout = head.headers.get("grpc-timeout").and_then(parse_timeout);
+    let timeout = timeout_of(head);
     Handler::new(async move |service, mut call| {
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         let request = match call.request().await.and_then(decode::flat) {
