@@ -15,4 +15,18 @@ Reading all that the log holds would reread up to 512 GiB after each restart, so
 
 **Test** `a_start_trims_no_entry_whose_value_is_damaged_in_the_state` was seen to fail first.
 
-**Cost** Up to 1 GiB of reads after a start, at the scrub's pace. A file that cannot be repaired makes the log grow until the disk is tight. A tight disk or a corrupt log is trimmed without waiting, as before.
+**Cost** Up to 1 GiB of reads after a start, at the scrub's pace. A file that cannot be repaired makes the log grow until the disk is tight. A tight disk is trimmed without waiting.
+
+## A trim that retained nothing did not wait
+
+**Found by** a tester of [the fix for resets](a-start-reset-the-log-with-the-last-copy-of-a-value.md). Version 0.1 has it too.
+
+**How it showed** A sole node had a damaged `.slots` file, and one flipped bit in an early entry of its log. It dropped all of that log to be rid of the entry, and lost 64 values (`corrupt-log-is-trimmed-with-the-last-copy`).
+
+**Cause** The store let any trim pass that retained nothing. That was meant for full disks, but also covered corrupt logs and `--log-retain 0`.
+
+**Fix** That exception is gone. The store already knew when its disk was short of space.
+
+**Test** That case, and `a_trim_that_retains_nothing_keeps_the_entries_whose_values_are_damaged`.
+
+**Cost** A corrupt entry stays in the log until the files are read and repaired. Meanwhile a node that takes writes makes a snapshot every 1.2 s.

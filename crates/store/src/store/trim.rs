@@ -17,9 +17,9 @@ impl Store {
     /// If `op` trims the log, cuts it back to the entries that the state is known not to need. It must then be
     /// repeated later. This never waits for the disk.
     ///
-    /// A trim that retains nothing is left alone. It makes room on a full disk, or drops corrupt entries.
+    /// Only a disk that is short of space does not wait. A corrupt entry stays with its neighbours.
     pub fn limit_trim(&self, op: Op) -> Op {
-        let Op::TruncatePrefix { through, retain_bytes: retain_bytes @ 1.. } = op else {
+        let Op::TruncatePrefix { through, retain_bytes } = op else {
             return op;
         };
         let Some(log) = self.factory.context.log.get() else { return op };
