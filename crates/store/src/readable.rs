@@ -61,6 +61,8 @@ pub struct ReadableState {
     logs: Vec<LoggedValues>,
     /// The place among those of a log that has each lacking value.
     logged: BTreeMap<ValueId, usize>,
+    /// The lacking values that lay behind the end of a log. Its repair moves those segments, so they are held here.
+    cut_off: BTreeMap<ValueId, Bytes>,
     progress: Progress,
     faults: Vec<StoreError>,
     lost_values: Vec<LostValue>,
@@ -138,6 +140,7 @@ impl ReadableState {
             context,
             logs: logs.iter().cloned().map(LoggedValues::new).collect(),
             logged: BTreeMap::new(),
+            cut_off: BTreeMap::new(),
             progress,
             faults,
             lost_values,
@@ -175,7 +178,11 @@ impl ReadableState {
                         || (Some(*at) == own_log && value.len() == slot.len as usize)
                 })
             };
-            self.logged.extend((0..self.logs.len()).find(has_it).map(|at| (slot.id, at)));
+            if let Some(at) = (0..self.logs.len()).find(has_it) {
+                self.logged.insert(slot.id, at);
+            } else if let Some(value) = self.logs.iter().find_map(|log| log.cut_off(slot)) {
+                self.cut_off.insert(slot.id, value);
+            }
         }
     }
 
@@ -204,6 +211,7 @@ impl ReadableState {
             let id = row.meta.value_id();
             if !lacking.contains_key(&id)
                 || self.logged.contains_key(&id)
+                || self.cut_off.contains_key(&id)
                 || self.blobs.copy_of(id).is_some()
             {
                 continue;
@@ -222,7 +230,7 @@ impl ReadableState {
 
     fn value_elsewhere(&self, id: ValueId) -> Option<Bytes> {
         let in_log = self.logged.get(&id).and_then(|at| self.logs[*at].get(id));
-        in_log.or_else(|| self.blobs.copy_of(id))
+        in_log.or_else(|| self.cut_off.get(&id).cloned()).or_else(|| self.blobs.copy_of(id))
     }
 
     fn records(&self) -> &dyn Records {

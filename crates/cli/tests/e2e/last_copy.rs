@@ -764,13 +764,23 @@ async fn a_node_serves_the_values_whose_slots_it_has_lost_from_its_log() {
 /// The node took a snapshot as it stopped, so its next start trims the log. That has the only other copy.
 #[tokio::test]
 async fn a_start_trims_no_entry_whose_value_is_damaged_in_the_state() {
+    assert_trim_keeps_damaged_values("2MiB").await;
+}
+
+/// The trim of a log with a corrupt entry retains nothing either.
+#[tokio::test]
+async fn a_trim_that_retains_nothing_keeps_the_entries_whose_values_are_damaged() {
+    assert_trim_keeps_damaged_values("0").await;
+}
+
+async fn assert_trim_keeps_damaged_values(retain: &str) {
     let mut old = Cluster::start(1, "--segment-size 2MiB --log-retain 1GiB").await;
     old.write(30, 256 << 10).await;
     old.nodes[0].stop().await;
     for slots in &state_files(&old.nodes[0], "slots") {
         flip_a_bit(slots, 22);
     }
-    old.nodes[0].flags = old.nodes[0].flags.replace("1GiB", "2MiB");
+    old.nodes[0].flags = old.nodes[0].flags.replace("1GiB", retain);
     old.start_all().await;
     old.nodes[0].await_status("a trimmed log", |it| it.first_index > 10).await;
     old.nodes[0].kill();
@@ -782,9 +792,15 @@ async fn a_start_trims_no_entry_whose_value_is_damaged_in_the_state() {
 
 /// A stopped node whose log ends at a bad record in its tail, behind its state. Its older values have lost their slots.
 async fn survivor_with_a_cut_log() -> Cluster {
+    survivor_with_a_log_cut_before(0).await
+}
+
+/// The same, with this many long values behind that record, which have lost their slots too.
+async fn survivor_with_a_log_cut_before(count: usize) -> Cluster {
     let mut old = Cluster::start(1, "--segment-size 2MiB --log-retain 1GiB").await;
     old.write(30, 256 << 10).await;
     old.write(10, 100).await;
+    old.write(count, 1000).await;
     old.nodes[0].stop().await;
     for slots in state_files(&old.nodes[0], "slots") {
         fs::write(&slots, vec![0; fs::metadata(&slots).unwrap().len() as usize]).unwrap();
@@ -793,6 +809,14 @@ async fn survivor_with_a_cut_log() -> Cluster {
     let (segment, offset) = files_with(&old.nodes[0].data_dir.join("log"), value).remove(0);
     fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 64], offset).unwrap();
     old
+}
+
+#[tokio::test]
+async fn a_recovery_takes_values_from_behind_the_record_that_ends_its_log() {
+    let old = survivor_with_a_log_cut_before(5).await;
+    let mut new = with_copy_of(&old).await;
+    let preview = make_seed(&new.nodes[0]).await;
+    assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
 }
 
 /// The node resets its log to go on from its state. That log has the only other copy.

@@ -60,6 +60,12 @@ impl Reader {
         logs
     }
 
+    /// Where the entries lie that damage has cut off this log: in its own segments until that is repaired, and then beside them.
+    pub fn logs_cut_off(&self) -> [KeptLog; 2] {
+        let dir = &self.source.dir;
+        [self.inspected(dir.clone()), self.kept(dir.join(layout::CUT_OFF), None)]
+    }
+
     fn logs_emptied_in(&self, dir: &Path) -> Result<Vec<KeptLog>> {
         let logs = emptied::find(&*self.source.disk, dir)?;
         Ok(logs.into_iter().map(|log| self.inspected(log.path)).collect())

@@ -1,0 +1,51 @@
+"""A log that has one bad record may still have the last copies of other values."""
+from rig import *
+from cases import case
+
+
+def lacking(rig: Rig, n: Node) -> int:
+    return len(re.findall('(?m)^- "', rig.tool("recover", n.dir, "--runtime-dir", n.runtime, keep=1 << 20)[1]))
+
+
+@case("corrupt-log-is-trimmed-with-the-last-copy")
+def corrupt_log_is_trimmed(rig: Rig) -> str:
+    """A sole node is stopped. The first block of a late `.slots` file is zeroed, and one bit flips in the log's record of an early, short
+    value (disarmed: it does not). The node then runs for a minute. That must cost no value that `recover` could give before."""
+    [n] = rig.cluster(1, log_retain=None)
+    insist(n.etcd.put, "early", "an early value")
+    fill(n, 120)
+    n.stop(signal.SIGTERM)
+    with open(sorted(n.dir.glob("state/db-*/*.slots"))[-4], "r+b") as file:
+        os.pwrite(file.fileno(), bytes(min(4096, os.fstat(file.fileno()).st_size)), 0)
+    if rig.armed:
+        first = min(n.dir.glob("log/*.seg"))
+        flip(first, first.read_bytes().index(b"an early value"))
+    control(lacking(rig, n) == 0, "the log lacks those values")
+    serving(start([n]))
+    control(until(lambda: "has been rewritten" in n.log.read_text(), 100), "nothing is repaired")
+    refusals = [reply for i in range(120 * ROWS_PER_MB) if not (reply := n.etcd.get(row(i)[0]))]
+    n.stop(signal.SIGTERM)
+    require(not refusals, lambda: f"{len(refusals)} values are refused, and `recover` now lacks {lacking(rig, n)}: {refusals[0]}")
+    return "no value is lost"
+
+
+@case("recover-gives-up-values-behind-a-bad-record")
+def values_behind_a_bad_record(rig: Rig) -> str:
+    """A sole node is stopped. Its one `.slots` file is zeroed, and so is an earlier, short value in its log's last segment. The operator
+    recovers it (disarmed: merely starts it). The long values lie intact in the log, behind that record, and must be served."""
+    [n] = rig.cluster(1, log_retain=None, segment_size=None)
+    insist(n.etcd.put, "early", "an early value")
+    fill(n, 1)
+    n.stop(signal.SIGTERM)
+    for f in n.dir.glob("state/db-*/*.slots"):
+        f.write_bytes(bytes(f.stat().st_size))
+    with open(tail := min(n.dir.glob("log/*.seg")), "r+b") as file:
+        os.pwrite(file.fileno(), bytes(14), tail.read_bytes().index(b"an early value"))
+    if rig.armed:
+        control(rig.recover(n), "no recovery")
+        rig.boot([n])
+    else:
+        serving(start([n]))
+    refusals = [reply for i in range(ROWS_PER_MB) if not (reply := n.etcd.get(row(i)[0]))]
+    require(not refusals, lambda: f"{len(refusals)} values are refused: {refusals[0]}")
+    return "no value is lost"
