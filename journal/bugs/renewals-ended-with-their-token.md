@@ -21,3 +21,5 @@ Renewals share an entry only if their tokens are equal, and a user can now have 
 
 **What is left.** These clients do not log in again when their token ends for another reason. One is a new password, which must end it.
 The other is `upgrade finish` from version 0.1, which [keeps only the unexpired tokens](finishing-the-upgrade-ends-all-logins.md). We have read that in the source, and have not run it with these clients.
+
+A tester of this fix found one more trigger, which version 0.1 has too. Turning users off and on ends every token, so Node's client loses its lease (`node-client-loses-its-lease-when-users-return`). It is told so. We tried no fix.

@@ -1011,5 +1011,5 @@ CI refused a commit for the first. We found the others by repeating the suite at
 
 | Test | What was wrong | What changed |
 |---|---|---|
-| `relaxed-witness-returns-*` | If the witness happened to lead, they could meet the open bug of a term that is not opened twice. | The witness is a follower. A new case, which is expected to fail, makes it the leader. |
+| `relaxed-witness-returns-*` | If the witness led, or was handed the lead, they met the open bug of a term that is not opened twice. | All five stop for the copies, and the set-up requires a repeated term. A new case, which is expected to fail, keeps the old set-up with a witness that leads. |
 | `relaxed-witness-crashes-soon-after-an-election` | Its set-up required the missing save, which was the bug. | That requirement is gone. Without the fix, it fails in about a third of its runs. |

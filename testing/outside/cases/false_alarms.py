@@ -10,7 +10,7 @@ from cases import case
 from cases.record import FS_FREEZE, Machine, Run, ioctl
 from cases.rights_and_audit import call
 from etcd import COUNT_ONLY, LOCAL, Watch, encode, put_op, span, txn
-from rig import (Rig, add, by_role, control, each, endpoints, fill_small, insist, now, outrun, premise, remove, require, serving, sh, start, stop, until)
+from rig import (Rig, add, by_role, control, each, endpoints, fill_small, insist, now, outrun, premise, remove, require, serving, sh, start, stop, term, until)
 
 
 def alarms(nodes):
@@ -294,19 +294,18 @@ def donor_without_history(rig: Rig, way: str, is_released: bool = False) -> str:
 def witness_of_replaced_disks(rig: Rig, durability: str, is_compacted: bool, is_moved: bool = False, has_led: bool = False) -> str:
     """Four of five voters go back to copies from an orderly stop (disarmed: they only reboot), and sell the slots again. Each then gets a new disk, or the fifth's is moved.
     The fifth returns with the first sales. It must keep them, and show none. The others must go on serving."""
-    nodes = rig.cluster(5, durability=durability)
-    if durability == "relaxed":
-        # If the fifth leads, the first sales can have the term of the copies, and that is not opened again.
-        nodes = by_role(nodes)[::-1 if has_led else 1]
-    *voters, x = nodes
+    *voters, x = nodes = by_role(rig.cluster(5, durability=durability))[::-1] if has_led else rig.cluster(5, durability=durability)
     a = voters[0]
-    stop(voters, signal.SIGTERM)
+    # A relaxed witness notices only a term that is opened twice. If it stays up, the first sales can have the term of the copies.
+    repeats_term = durability == "relaxed" and not has_led
+    stop(nodes if repeats_term else voters, signal.SIGTERM)
     for n in voters:
         sh("cp", "-a", n.dir, n.disk / "copy")
-    serving(start(voters))
+    serving(start(nodes if repeats_term else voters))
     for i in range(50):
         insist(a.etcd.claim, f"slot/{i}", "alice" * 100)
-    stop(serving(nodes), signal.SIGTERM)
+    first_term = term(serving(nodes))
+    stop(nodes, signal.SIGTERM)
     for n in voters:
         n.power_off()
         if rig.armed:
@@ -314,6 +313,7 @@ def witness_of_replaced_disks(rig: Rig, durability: str, is_compacted: bool, is_
             sh("mv", n.disk / "copy", n.dir)
             control(rig.recover(n, "--adopt"), "not adopted")
     serving(start(voters))
+    premise(not (repeats_term and rig.armed) or term(voters) == first_term, "another term was opened")
     for i in range(50 if is_compacted else 40):
         insist(a.etcd.claim, f"slot/{i}", "bobby" * 100)
     if is_moved:

@@ -38,7 +38,9 @@ def walk(rig, count):
     may_go_back, sales, done, slots = [True], [], collections.Counter(), itertools.count()
     for n in nodes:
         n.draw_program = lambda: old if may_go_back[0] and rng.random() < 0.3 else None
+    draw, nodes[0].draw_program = nodes[0].draw_program, lambda: old  # otherwise the cluster may begin at the new version
     rig.boot(nodes)
+    nodes[0].draw_program = draw
     run.heal()
 
     def buy(number):
