@@ -30,3 +30,7 @@ Reading all that the log holds would reread up to 512 GiB after each restart, so
 **Test** That case, and `a_trim_that_retains_nothing_keeps_the_entries_whose_values_are_damaged`.
 
 **Cost** A corrupt entry stays in the log until the files are read and repaired. Meanwhile a node that takes writes makes a snapshot every 1.2 s.
+
+## A tight disk still does not wait
+
+The same tester lost 640 values that way (`tight-start-resets-the-last-copy`). It is open, and we built no fix. The wait would have to end once the disk is full, since such a node needs its log's room to vote and to delete. That changes the rules of space, and we had no time to test it.

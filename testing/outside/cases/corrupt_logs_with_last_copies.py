@@ -49,3 +49,30 @@ def values_behind_a_bad_record(rig: Rig) -> str:
     refusals = [reply for i in range(ROWS_PER_MB) if not (reply := n.etcd.get(row(i)[0]))]
     require(not refusals, lambda: f"{len(refusals)} values are refused: {refusals[0]}")
     return "no value is lost"
+
+
+@case("tight-start-resets-the-last-copy")
+def tight_start_resets_the_last_copy(rig: Rig) -> str:
+    """A sole node is stopped. Its `.slots` files and a late record of its log are zeroed, and another program leaves 30 MB of its
+    disk (disarmed: it takes nothing). A start must cost no value that `recover` could give before."""
+    [n] = rig.cluster(1, log_retain="200MiB")
+    fill(n, 40)
+    for i in range(10):
+        insist(n.etcd.put, f"late/{i}", f"value number {i}")
+    n.stop(signal.SIGTERM)
+    for f in n.dir.glob("state/db-*/*.slots"):
+        f.write_bytes(bytes(f.stat().st_size))
+    for f in n.dir.glob("log/*.seg"):
+        if (at := f.read_bytes().find(b"value number 5")) > 0:
+            with open(f, "r+b") as file:
+                os.pwrite(file.fileno(), bytes(14), at)
+    n.resize(400)
+    if rig.armed:
+        n.squeeze(30)
+    control(lacking(rig, n) == 0, "the log lacks those values")
+    serving(start([n]))
+    time.sleep(25)
+    n.stop(signal.SIGTERM)
+    n.unsqueeze()
+    require(lacking(rig, n) == 0, lambda: f"the start has cost {lacking(rig, n)} values")
+    return "no value is lost"

@@ -1,5 +1,5 @@
 """The operator's procedures in an unfinished upgrade from version 0.1 (RELEASED_BINARY), with either program as node and as tool."""
-import json, os, shutil, signal, subprocess
+import os, shutil, signal, subprocess
 
 from cases import case
 from cases.procedure_walk import Walk

@@ -9,7 +9,7 @@ import signal
 import time
 
 from etcd import Client
-from rig import background, control, each, endpoints, now, require, sh, until
+from rig import background, control, each, endpoints, now, sh, until
 
 from cases import case
 
