@@ -14,3 +14,7 @@
 
 **Still open** A sole voter's original hears nobody, just as if it had never moved. A member without a term does not know its generation, and an openraft member in doubt may save no vote, so neither announces its move.
 An original that returns by `Restart` announces nothing, so the abandoned copy is then believed (`copy_elects_nobody_after_its_move_was_undone`). The original cannot tell whose move it has missed. If it announced one, so would all others, without end.
+
+**An attempt at that,** under raft-rs. A restarted voter answered the first move that it learnt of with a move of its own, once for each start, which ends. `copy_elects_nobody_after_its_move_was_undone` then passed.
+But every voter that was down during another's move did the same, which made all the others unconfirmed. Three of five were serving, such a voter returned for one heartbeat, and the three then elected nobody.
+That outage needs no mistake, and the loss needs an operator to undo a move and then start the abandoned copy. So it was taken out. It was not tried under openraft.

@@ -26,7 +26,7 @@ use openraft::storage::RaftStateMachine;
 use openraft::type_config::TypeConfigExt;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::vote::{RaftLeaderId, RaftVote};
-use openraft::{Raft, RaftTypeConfig};
+use openraft::{Raft, RaftTypeConfig, ServerState};
 use parking_lot::Mutex;
 use tidemark_log_member::{generation, moves};
 use tokio::sync::watch;
@@ -36,7 +36,7 @@ use crate::probation::Probation;
 use crate::sign::Sign;
 use crate::succession::Succession;
 use crate::term::{term_of, term_of_leader};
-use crate::testimony::{Bound, Testimonies, Testimony};
+use crate::testimony::{Bound, Question, Testimonies, Testimony};
 
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -228,7 +228,30 @@ impl<C: RaftTypeConfig> Gate<C> {
     }
 
     /// The answer to another member that [asks](Self::run).
+    ///
+    /// A member that does not campaign first takes the term that the asker waits for. It may be a voter without
+    /// knowing that, and after a reboot of the others nobody else would send it that term.
     pub async fn testify<SM: RaftStateMachine<C>>(
+        &self,
+        raft: &Raft<C, SM>,
+        question: Question,
+    ) -> Result<Testimony<C>, RaftError<C>>
+    where
+        C::Term: TryFrom<u64>,
+    {
+        let own = self.own_testimony(raft).await?;
+        let is_succeeding = matches!(self.state.lock().stage, Stage::Succeeding(_));
+        if own.term() >= question.term_min || own.is_in_doubt || is_succeeding {
+            return Ok(own);
+        }
+        let role = raft.with_raft_state(|it| it.server_state).await?;
+        if role == ServerState::Learner || !self.is_open() {
+            raise_term(raft, &own, question.term_min).await?;
+        }
+        Ok(self.own_testimony(raft).await?)
+    }
+
+    async fn own_testimony<SM: RaftStateMachine<C>>(
         &self,
         raft: &Raft<C, SM>,
     ) -> Result<Testimony<C>, Fatal<C>> {
@@ -257,19 +280,19 @@ impl<C: RaftTypeConfig> Gate<C> {
     /// Asks the other members until this one is confirmed, and lets `raft` campaign while the gate is open.
     /// It fails if that has stopped.
     ///
-    /// `ask` fetches a new [testimony](Self::testify) from the member with this id and, if that is known, this node.
+    /// `ask` puts the question to [`testify`](Self::testify) on the member with this id and, if that is known, this node.
     /// It gives `None` after a failure or a timeout, and several calls may be under way at once.
     pub async fn run<SM: RaftStateMachine<C>, F: Future<Output = Option<Testimony<C>>>>(
         self,
         raft: Raft<C, SM>,
-        mut ask: impl FnMut(C::NodeId, Option<C::Node>) -> F,
+        mut ask: impl FnMut(C::NodeId, Option<C::Node>, Question) -> F,
     ) -> Result<(), RaftError<C>>
     where
         C::Term: TryFrom<u64>,
     {
         let me = raft.node_id().clone();
         while !self.is_confirmed() {
-            let own = self.testify(&raft).await?;
+            let own = self.own_testimony(&raft).await?;
             let succession = match &self.state.lock().stage {
                 Stage::Succeeding(succession) => Some(succession.clone()),
                 _ => None,
@@ -278,7 +301,7 @@ impl<C: RaftTypeConfig> Gate<C> {
             unheard.extend(succession.iter().flat_map(Succession::old_members));
             let mut answers = FuturesUnordered::new();
             for (id, node) in unheard.into_iter().filter(|(id, _)| *id != me) {
-                let answer = ask(id.clone(), node);
+                let answer = ask(id.clone(), node, Question { term_min: self.term_min() });
                 answers.push(async move { (id, answer.await) });
             }
             while let Some((id, answer)) = answers.next().await {
@@ -345,7 +368,7 @@ impl<C: RaftTypeConfig> Gate<C> {
         Vec::new()
     }
 
-    /// The term that this member wants the voters to reach. They learn of it when it rejects their requests.
+    /// The term that this member wants the voters to reach. They learn of it from its questions and refusals.
     fn term_min(&self) -> u64 {
         match &self.state.lock().stage {
             Stage::Asking { heard, .. } => heard.term_min,
@@ -377,6 +400,8 @@ impl<C: RaftTypeConfig> Gate<C> {
 }
 
 /// Brings the member that gave the testimony `own` up to `term`, by a vote for itself that nobody counts.
+///
+/// A leader must learn the term from another member. After such a vote, openraft would neither lead nor campaign.
 async fn raise_term<C: RaftTypeConfig, SM: RaftStateMachine<C>>(
     raft: &Raft<C, SM>,
     own: &Testimony<C>,
@@ -388,6 +413,9 @@ where
     let Some(term) = C::Term::try_from(term).ok().filter(|_| term > own.term()) else {
         return Ok(());
     };
+    if raft.with_raft_state(|it| it.server_state == ServerState::Leader).await? {
+        return Ok(());
+    }
     let vote = VoteOf::<C>::from_leader_id(C::LeaderId::new(term, raft.node_id().clone()), false);
     raft.vote(VoteRequest::new(vote, own.reached.clone())).await.map(drop)
 }

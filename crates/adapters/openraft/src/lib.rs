@@ -7,7 +7,7 @@
 //! it is the only voter's. After a mere restart, the gate opens without any answer, so the hosts can adopt it one by one.
 //!
 //! 1. Take [`LogStore::gate`], pass openraft's settings through [`Gate::settings`], and spawn [`Gate::run`].
-//! 2. Add one call between members, and answer it with [`Gate::testify`].
+//! 2. Add one call between members, which carries a [`Question`], and answer it with [`Gate::testify`].
 //! 3. Refuse a request, as if the member were unreachable, unless the gate admits it:
 //!    [`Gate::admits_candidate`] for `vote` and `pre_vote`, [`Gate::admits_leader`] for each append and snapshot, and
 //!    [`Gate::is_open`] for `handle_transfer_leader`, `initialize` and a campaign that the host triggers.
@@ -67,6 +67,6 @@ pub use health::Health;
 pub use openraft;
 pub use reader::LogReader;
 pub use store::{LogStore, Opened};
-pub use testimony::Testimony;
+pub use testimony::{Question, Testimony};
 pub use tidemark_log::{self, Config, Disk, Log, RealDisk, Stats, Verdict};
 pub use tidemark_log_member::{Error, Result, Start};

@@ -11,6 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::term::term_of_leader;
 
+/// What one [`Gate`](crate::Gate) asks of another. The host carries it there.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Question {
+    /// The term that the asker needs every voter to reach.
+    pub(crate) term_min: u64,
+}
+
 /// How far along a member is. The host carries it from one [`Gate`](crate::Gate) to another.
 // A field that earlier builds do not send needs a default that can only make the hearer wait longer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,7 +66,7 @@ impl<C: RaftTypeConfig> Testimonies<C> {
         }
     }
 
-    /// A learner cannot raise its term by itself, and neither can a member in doubt.
+    /// A learner's term decides nothing, and a member in doubt cannot raise its own.
     fn has_heard(&self, id: &C::NodeId) -> bool {
         self.by_id.get(id).is_some_and(|it| {
             it.durable_term >= self.term_min || it.is_in_doubt || !self.voters().contains(id)

@@ -14,7 +14,7 @@ use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use openraft::{BasicNode, ChangeMembers, Membership, SnapshotPolicy};
 use parking_lot::Mutex;
 use tidemark_log::Disk;
-use tidemark_log_openraft::{Config, Doubt, Gate, LogStore, Opened, Start, Testimony};
+use tidemark_log_openraft::{Config, Doubt, Gate, LogStore, Opened, Question, Start, Testimony};
 
 use crate::machine::{Machine, Types};
 
@@ -58,7 +58,9 @@ impl Cluster {
             Raft::new(id, Arc::new(gate.settings(settings)), self.clone(), store, machine).await?;
         let cluster = self.clone();
         tokio::spawn(
-            gate.clone().run(raft.clone(), move |id, _| Link(cluster.clone(), id).testify()),
+            gate.clone().run(raft.clone(), move |id, _, question| {
+                Link(cluster.clone(), id).testify(question)
+            }),
         );
         let member = Member { raft, gate, doubt };
         member.doubt.as_ref().inspect(|doubt| eprintln!("member {id}: {doubt}"));
@@ -115,9 +117,9 @@ pub struct Link(Cluster, u64);
 
 impl Link {
     /// Duty 2: let the gates ask each other.
-    async fn testify(self) -> Option<Testimony<Types>> {
+    async fn testify(self, question: Question) -> Option<Testimony<Types>> {
         let Member { raft, gate, .. } = self.member(|_| true).ok()?;
-        gate.testify(&raft).await.ok()
+        gate.testify(&raft, question).await.ok()
     }
 
     /// Duty 3: pass on only what the recipient's gate `admits`. That goes for `pre_vote` and `transfer_leader` too.

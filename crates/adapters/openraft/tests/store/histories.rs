@@ -30,7 +30,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use tidemark_log::{FaultDisk, Log};
-use tidemark_log_openraft::{Doubt, Gate, LogStore, Opened, Start};
+use tidemark_log_openraft::{Doubt, Gate, LogStore, Opened, Question, Start, Testimony};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -160,9 +160,9 @@ struct Link {
 }
 
 impl Link {
-    async fn testify(self) -> Option<tidemark_log_openraft::Testimony<Types>> {
+    async fn testify(self, question: Question) -> Option<Testimony<Types>> {
         let Member { raft, gate, .. } = self.recipient(|_| true).ok()?;
-        gate?.testify(&raft).await.ok()
+        gate?.testify(&raft, question).await.ok()
     }
 
     fn recipient(
@@ -306,9 +306,9 @@ impl History {
         let raft =
             Raft::new(id, Arc::new(settings), network.clone(), store, machine).await.unwrap();
         if let Some(gate) = gate.clone() {
-            tokio::spawn(
-                gate.run(raft.clone(), move |to, _| Link { to, ..network.clone() }.testify()),
-            );
+            tokio::spawn(gate.run(raft.clone(), move |to, _, question| {
+                Link { to, ..network.clone() }.testify(question)
+            }));
         } else if let Some(mut doubt) = doubt.clone() {
             let raft = raft.clone();
             tokio::spawn(async move {

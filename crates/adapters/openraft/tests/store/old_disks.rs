@@ -7,7 +7,7 @@ use std::time::Duration;
 use openraft::entry::RaftEntry;
 use openraft::raft::AppendEntriesRequest;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
-use openraft::{BasicNode, ChangeMembers, LogId, Vote};
+use openraft::{BasicNode, ChangeMembers, LogId, Membership, Vote};
 use tidemark_log::{Disk, FaultDisk};
 use tidemark_log_openraft::Start;
 use tokio::time::timeout;
@@ -210,4 +210,37 @@ async fn old_sole_voter_waits_while_its_learner_knows_of_a_later_commit() {
     machines.disks.insert(1, latest);
     machines.start(1, Start::Restart).await;
     assert_eq!(machines.cluster.add(0).await, 7);
+}
+
+/// Member 9 has made members 1 and 2 the voters, and has left. Member 2 has yet to get an entry.
+#[tokio::test]
+async fn rebooted_member_is_confirmed_beside_a_voter_that_does_not_know_it_is_one() {
+    let disks = [1, 2].map(|id| (id, new_disk(id))).into();
+    let machines = Machines { cluster: Cluster::default(), disks };
+    let mut store = open_sound(&machines.disks[&1], Start::New);
+    store.save_vote(&Vote::new_committed(5, 9)).await.unwrap();
+    let voters = Membership::new_with_defaults(vec![[1, 2].into()], []);
+    let change = Entry::new_membership(openraft::testing::log_id::<crate::Types>(5, 9, 0), voters);
+    store.blocking_append([change]).await.unwrap();
+    drop(store);
+    machines.disks[&1].power_loss();
+    machines.start(1, Start::Restart).await;
+    machines.start(2, Start::New).await;
+    timeout(Duration::from_secs(60), machines.cluster.add(0)).await.expect("nobody is elected");
+}
+
+#[tokio::test]
+async fn leader_that_is_asked_for_a_later_term_does_not_vote_itself_out_of_work() {
+    let machines = Machines::found(1).await;
+    machines.cluster.stop(1).await.unwrap();
+    machines.disks[&1].crash();
+    let Member { raft, gate, .. } = machines.start(1, Start::Restart).await;
+    machines.cluster.add(0).await;
+    // Member 2 never starts, so the leader's lease runs out.
+    let voter = ChangeMembers::AddVoters([(2, BasicNode::default())].into());
+    _ = timeout(Duration::from_secs(1), raft.change_membership(voter, false)).await;
+    let question = rmp_serde::to_vec_named(&BTreeMap::from([("term_min", 1000)])).unwrap();
+    gate.testify(&raft, rmp_serde::from_slice(&question).unwrap()).await.unwrap();
+    let state = raft.with_raft_state(|it| (it.server_state, it.vote_ref().committed));
+    assert_ne!(state.await.unwrap(), (openraft::ServerState::Leader, false));
 }

@@ -76,7 +76,7 @@ async fn restart_beside_a_voter_in(term: u64) -> (Raft, Gate<Types>) {
     let settings = Arc::new(gate.settings(openraft::Config::default()));
     let raft = Raft::new(restarted, settings, machines.cluster, store, Machine::default());
     let raft = raft.await.unwrap();
-    tokio::spawn(gate.clone().run(raft.clone(), |_, _| async { None }));
+    tokio::spawn(gate.clone().run(raft.clone(), |_, _, _| async { None }));
     (raft, gate)
 }
 
