@@ -13,3 +13,7 @@
 **Tests** `rebooted_member_is_confirmed_beside_a_voter_that_does_not_know_it_is_one` and `leader_that_is_asked_for_a_later_term_does_not_vote_itself_out_of_work`.
 
 **Cost** `Gate::testify` and the closure of `Gate::run` take one argument more. Version 0.1 had neither.
+
+**Still open** With the fix, 1 of 1,616 histories failed in another way, at seed 495. It reached term 853, and member 2 never caught up. This cause is read from the members' last metrics, and was not reproduced.
+The newest membership that anyone had was an uncommitted one without member 3, which the others kept electing. So the gate took each of its terms for a leaving leader's, and raised the term again.
+To outlast only the leaders in each voter's first testimony may end that. It changes a safety rule, and was not tried. Neither were the remedies in the README.
