@@ -999,13 +999,17 @@ CI refused a commit for the first. We found the others by repeating the suite at
 | Test | What was wrong | What changed |
 |---|---|---|
 | `etcdctl_shows_endpoints_and_moves_the_leader` | It waited until all nodes knew the leader. etcd's `Status` names none until the node has saved that leader's term. With fsyncs delayed by up to 100 ms, it failed 23 of 24 runs. | Every test's wait for a leader also waits for its term. It then passed 24 of 24. |
-| The three tests of a rollback that the witnesses recognise | After a chance election, the three repeat a term. One may then halt at the fork, before it is told that its disk is old. | That halt counts like a new id. No sale may succeed, and no data may be set aside, as before. |
-| `a_local_backup_says_that_it_lacks_the_entries_behind_a_bad_record` | After 3 s the node mends that log, and restarts. | A second entry is bad too, which nothing can mend. |
+| The three tests of a rollback that the witnesses recognise | After a chance election, the three repeat a term. One may then halt at the fork, before it is told that its disk is old. | One of them may halt for a fork that it has made. The others must take new ids, no sale may succeed, and no data may be set aside, as before. |
+| `a_local_backup_says_that_it_lacks_the_entries_behind_a_bad_record` | After 3 s the node mends that log, and restarts. | A second entry is bad too, which nothing can mend. Its reader noted that every local backup prints the words that it looks for. |
 | `a_local_backup_of_a_node_that_has_met_another_history_reports_every_revision` | It read a key that only one history had, from whichever node first met the other. | Both histories have that key. |
 | `every_health_check_says_what_readyz_says` | It killed two nodes in turn, and the second could elect a leader in between. | Both are frozen first. |
-| `a_cluster_that_ends_under_load_…` without `OLD_BINARY` | A start may read half as much as the state holds. That count includes the log's end, which took 8 to 19 MB of the 16, depending on how long the load had run. | The state has 80 MB instead of 32. The share is still a half, so the allowance in bytes is larger. The stored clusters keep the old size. |
+| `a_cluster_that_ends_under_load_…` without `OLD_BINARY` | A start may read half as much as the state holds. That count includes the log's end, which took 8 to 19 MB of the 16, depending on how long the load had run. | It may read 24 MB beside a state of 80, instead of 16 beside 32. That is more bytes, and a smaller share. The stored clusters keep the old limit. |
 | `late-campaign-arrives-after-the-win`, `late-campaign-replaces-the-retrys-value` | They sent SIGSTOP, and at once a call that the node was not to answer. A process stops only once one of its threads has taken the signal: on a busy machine, 4 of 600 such calls were answered. The first case then ended with a broken set-up, which fails `make test`. | They wait until the kernel reports the stop. Then 0 of 600 were answered. All else is unchanged. |
 | The two tests `a_proxys_watch_*` of rights, again | They sent a probe, which [the real proxy stops doing](../bugs/the-proxys-probes-stop.md). | They require the same without it. `a_direct_watch_with_the_proxys_options_is_told_that_it_lacks_the_right` is weaker: its Go client now requires a leader. The other Go client is a known issue, whose case is unchanged. |
+
+A reader called the first forms of the second and the last change weaker, so they were tightened to the above. Nobody has read them again.
+
+`proxy-stops-probing` ended as an error unless a race in etcd's proxy had stopped its probes, which takes a busy machine. It now goes on either way, so it may lack its trigger. `distant-proxy-is-not-recognised` shows the same bug without a race.
 
 ## Cases of a relaxed witness
 

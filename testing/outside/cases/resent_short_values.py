@@ -40,7 +40,7 @@ def corrupt_short_value(rig: Rig, count: int, mode: str, later: int, stops_third
     """A follower restarts, and misses a put of a short value, and perhaps later ones. A bit of that value flips in the leader's memory
     (disarmed: none). The third node may be stopped next. No node may show the wrong value, halt or set its data aside, and the cluster must take writes."""
     leader, *_, away = nodes = by_role(rig.cluster(count, durability=mode))
-    rig.expects_corrupt_row = rig.armed  # the leader stops if it is asked for that row, as the runbook says
+    rig.has_corrupt_row = leader if rig.armed else None  # it stops if it is asked for that row, as the runbook says
     value = b"alice-" + os.urandom(8).hex().encode()
     away.stop(signal.SIGTERM)
     insist(leader.etcd.put, KEY, value)

@@ -10,6 +10,7 @@ use std::path::Path;
 
 use futures_util::future::join_all;
 use serde_json::Value;
+use tidemark_core::status::Status;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
@@ -197,14 +198,15 @@ async fn witnesses_that_are_behind_the_leaders_log_halt_and_keep_their_data() {
 /// new ids, so the witnesses either halt or find that no majority is left.
 async fn assert_witnesses_call_the_operator(cluster: Cluster, recognised: Range<usize>) {
     cluster.nodes[3..].iter().for_each(Node::thaw);
+    // If an election followed the snapshots, the three have repeated its term. Their leader may see that first.
+    let names_a_fork = |why: &String| why.contains("as it would if this machine had been restored");
+    let mut halted = 0;
     for node in &cluster.nodes[recognised] {
-        // If an election followed the snapshots, the three have repeated its term. One may see that first.
-        let names_a_fork = |why: &String| why.contains("has another entry than this node");
-        node.await_status("a new id", |it| {
-            it.unseated || (it.halted && it.waiting.iter().any(names_a_fork))
-        })
-        .await;
+        let is_out =
+            |it: &Status| it.unseated || (it.halted && it.waiting.iter().any(names_a_fork));
+        halted += usize::from(!node.await_status("a new id", is_out).await.unseated);
     }
+    assert!(halted <= 1, "{halted} have kept their ids");
     await_alarms(&cluster.nodes[3..]).await;
     let sales = join_all(cluster.nodes.iter().map(|node| try_to_sell(node, "other", "cy"))).await;
     assert!(sales.iter().all(Option::is_none), "{sales:?}");

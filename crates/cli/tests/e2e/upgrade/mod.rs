@@ -34,6 +34,8 @@ const FILLER_BYTES: usize = 500_000;
 struct Scale {
     nodes: u16,
     fillers: usize,
+    /// How much a node may read to start.
+    read_bytes_max: u64,
     writers: usize,
     /// How long each writer waits after each write.
     pause: Duration,
@@ -41,12 +43,24 @@ struct Scale {
     writes: usize,
 }
 
-const STORED: Scale =
-    Scale { nodes: 3, fillers: 64, writers: 6, pause: Duration::from_millis(30), writes: 100 };
+const STORED: Scale = Scale {
+    nodes: 3,
+    fillers: 64,
+    read_bytes_max: 16_000_000,
+    writers: 6,
+    pause: Duration::from_millis(30),
+    writes: 100,
+};
 /// A start also reads the end of its log, which grows with the time that the load has run. The fillers must dwarf that.
-const RESTARTED: Scale = Scale { fillers: 160, ..STORED };
-const LIVE: Scale =
-    Scale { nodes: 5, fillers: 400, writers: 60, pause: Duration::ZERO, writes: 5000 };
+const RESTARTED: Scale = Scale { fillers: 160, read_bytes_max: 24_000_000, ..STORED };
+const LIVE: Scale = Scale {
+    nodes: 5,
+    fillers: 400,
+    read_bytes_max: 100_000_000,
+    writers: 60,
+    pause: Duration::ZERO,
+    writes: 5000,
+};
 
 #[derive(Clone, Copy, Debug)]
 enum Ending {
@@ -200,7 +214,7 @@ async fn assert_upgrades(cluster: &mut Cluster, scale: Scale) {
     let filler_bytes = (scale.fillers * FILLER_BYTES) as u64;
     for (node, before) in cluster.nodes.iter().zip(files_before) {
         let read = bytes_read_by(node);
-        assert!(read < filler_bytes / 2, "{} read {read} bytes to start", node.name);
+        assert!(read < scale.read_bytes_max, "{} read {read} bytes to start", node.name);
         assert!(before.iter().map(|file| file.len).sum::<u64>() >= filler_bytes);
         assert!(before.is_subset(&large_files_and_tables(node)), "{} rewrote files", node.name);
     }
