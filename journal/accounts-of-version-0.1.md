@@ -19,8 +19,8 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 
 | | Fixed | In part | Refuted | Not repeated | Deliberate | Open | Open, no test | Not tried | All |
 |---|---:|---:|---:|---:|---:|---:|---:|---:|---:|
-| Admitted | 41 | 37 | 1 | 6 | 17 | 16 | 16 | 10 | 144 |
-| Leads | 41 | 9 | 3 | 2 | 5 | 6 | 11 | 14 | 91 |
+| Admitted | 42 | 37 | 1 | 6 | 17 | 22 | 9 | 10 | 144 |
+| Leads | 47 | 10 | 3 | 2 | 6 | 6 | 4 | 13 | 91 |
 | Documents | 10 | 5 | 0 | 0 | 8 | 1 | 0 | 1 | 25 |
 
 ## Admitted: lost data or a wrong answer

@@ -12,4 +12,4 @@
 
 **Cost** If it seeks such a value, a rescue reads the whole log once. It holds the values that it finds in memory.
 
-**What is left** If the log has lost both of its lists, a rescue still searches none of it, although a start does. We had no time for that. Start such a node before you recover it.
+**Elsewhere** A node that had started once without its log's lists lost 515 values in the same way. The fix covers that too (`recover-gives-up-values-in-a-log-without-lists`).

@@ -76,3 +76,22 @@ def tight_start_resets_the_last_copy(rig: Rig) -> str:
     n.unsqueeze()
     require(lacking(rig, n) == 0, lambda: f"the start has cost {lacking(rig, n)} values")
     return "no value is lost"
+
+
+@case("recover-gives-up-values-in-a-log-without-lists")
+def log_without_lists(rig: Rig) -> str:
+    """A sole node is stopped. Its `.slots` files are zeroed, and it loses its `.values` files and its log's lists (disarmed: not those). It runs for a second.
+    `recover` must lack none of the values that lie in that log's segments."""
+    [n] = rig.cluster(1, log_retain="200MiB")
+    fill(n, 40)
+    n.stop(signal.SIGTERM)
+    for f in n.dir.glob("state/db-*/*.slots"):
+        f.write_bytes(bytes(f.stat().st_size))
+    for f in [*n.dir.glob("log/list*"), *n.dir.glob("state/db-*/*.values")] if rig.armed else ():
+        f.unlink()
+    start([n])
+    time.sleep(1)
+    n.stop()
+    count = lacking(rig, n)
+    require(not count, f"`recover` lacks {count} values")
+    return "no value is lost"
