@@ -13,3 +13,11 @@
 **Cost** If it seeks such a value, a rescue reads the whole log once. It holds the values that it finds in memory.
 
 **Elsewhere** A node that had started once without its log's lists lost 515 values in the same way. The fix covers that too (`recover-gives-up-values-in-a-log-without-lists`).
+
+## A kill in the middle of the repair
+
+**Found by** a tester of that fix. A repair first saves the shortened list, and then moves the rest into `cut-off`. After a kill in between, the log looked whole, so the next `recover` searched nothing. It gave up 16 values, or asked to give up 50 sales.
+
+**Fix** An inspection now says that the list still has such segments, and both searches ask it.
+
+**Tests** `interrupted-recover-gives-up-*` and `interrupted-start-hides-values-behind-a-bad-record`, which kill it at that step. They failed before. No lower test shows it, and no tester has tried this fix.

@@ -41,6 +41,8 @@ pub struct Inspection {
     pub closed: bool,
     /// How many segments hold entries.
     pub segments: usize,
+    /// Whether a repair has ended it at a bad record, and has yet to put the rest into `cut-off`.
+    pub is_being_cut: bool,
     /// Reads the entries.
     pub reader: Reader,
     pub(crate) lost_end: Option<LostEnd>,
@@ -67,6 +69,7 @@ impl Inspection {
         });
         survey.note_verdict(&verdict, record.as_ref());
         let Survey { list, list_files, .. } = survey;
+        let is_being_cut = list.kept_in_place().next().is_some();
         let damaged_cuts = Cuts::inspect(&disk, dir)?.damaged_copies();
         Ok(Self {
             meta: record.map(|record| record.meta),
@@ -81,6 +84,7 @@ impl Inspection {
             mode: list.mode,
             closed: list.closed,
             segments: list.sealed.len(),
+            is_being_cut,
             reader: Reader::new(disk, dir.to_owned(), 0, Arc::new(Mutex::new(Catalog::new(list)))),
         })
     }

@@ -93,8 +93,8 @@ impl KeptLog {
         let mut read_error = None;
         if let Some(log) = &self.listed {
             let is_listed = log.terms.base().index < index && index <= log.terms.last().index;
-            let may_be_behind_damage =
-                index > log.terms.last().index && log.verdict != Verdict::Clean;
+            let may_be_behind_damage = index > log.terms.last().index
+                && (log.verdict != Verdict::Clean || log.is_being_cut);
             if is_listed {
                 match log.reader.entries(index, index, 0) {
                     Ok(entries) => return Ok(entries),

@@ -229,7 +229,9 @@ impl Recovery {
     /// Finds the entries behind a bad record in the log's tail, if there is or was one. Opening a log ends
     /// it at that record, even if the state has applied that entry, and leaves the rest to the peers.
     fn salvage_tail(&mut self) -> Result<Option<Salvage>, NodeError> {
-        let was_cut = self.log.0.dir.join("cut-off").try_exists()?;
+        let dir = &self.log.0.dir;
+        let was_cut = dir.join("cut-off").try_exists()?
+            || Log::inspect(Arc::new(RealDisk), dir).is_ok_and(|it| it.is_being_cut);
         if !was_cut && !self.found.as_ref().is_some_and(is_cut) {
             return Ok(None);
         }
