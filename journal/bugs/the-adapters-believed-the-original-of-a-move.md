@@ -18,3 +18,6 @@ An original that returns by `Restart` announces nothing, so the abandoned copy i
 **An attempt at that,** under raft-rs. A restarted voter answered the first move that it learnt of with a move of its own, once for each start, which ends. `copy_elects_nobody_after_its_move_was_undone` then passed.
 But every voter that was down during another's move did the same, which made all the others unconfirmed. Three of five were serving, such a voter returned for one heartbeat, and the three then elected nobody.
 That outage needs no mistake, and the loss needs an operator to undo a move and then start the abandoned copy. So it was taken out. It was not tried under openraft.
+
+**A move beside a voter in doubt** is open too. A tester of the gate found it, and version 0.1 has it (`openraft-original-beside-a-healed-log`). The gate counts that voter's word although its term is below the move's, since it can save no vote.
+The voter could remember the question's term durably, and take it before its doubt ends. That was found too late to try.

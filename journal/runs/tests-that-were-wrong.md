@@ -1016,4 +1016,4 @@ A reader called the first forms of the second and the last change weaker, so the
 | Test | What was wrong | What changed |
 |---|---|---|
 | `relaxed-witness-returns-*` | If the witness led, or was handed the lead, they met the open bug of a term that is not opened twice. | All five stop for the copies, and the set-up requires a repeated term. A new case, which is expected to fail, keeps the old set-up with a witness that leads. |
-| `relaxed-witness-crashes-soon-after-an-election` | Its set-up required the missing save, which was the bug. | That requirement is gone. Without the fix, it fails in about a third of its runs. |
+| `relaxed-witness-crashes-soon-after-an-election` | Its set-up required the missing save, which was the bug. | That requirement is gone. Its reader called that **weaker**: without the fix it passed 6 of 6 runs on a busy machine, where its finder saw 4 of 13 fail. The mutant `SaveCommitTermLate` is the real guard. |
