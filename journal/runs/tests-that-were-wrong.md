@@ -1011,6 +1011,8 @@ A reader called the first forms of the second and the last change weaker, so the
 
 `proxy-stops-probing` ended as an error unless a race in etcd's proxy had stopped its probes, which takes a busy machine. It now goes on either way, so it may lack its trigger. `distant-proxy-is-not-recognised` shows the same bug without a race.
 
+The store's `tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_are_warmed` failed once, because the store deleted a compacted table just before the test did. The test now requires only that no table is left. Nobody else has read that change.
+
 ## Cases of a relaxed witness
 
 | Test | What was wrong | What changed |

@@ -36,9 +36,11 @@ fn tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_are_warmed(
     let bytes = warming::warm(&database.rocks, &config, &|| true);
     // The filter alone has 10 bits for each key.
     assert!((50_000..store.stats().table_bytes / 20).contains(&bytes), "{bytes} bytes");
+    // The store may still be deleting those that were compacted.
     for table in files_named(database.path(), ".sst") {
-        std::fs::remove_file(table).unwrap();
+        _ = std::fs::remove_file(table);
     }
+    assert!(files_named(database.path(), ".sst").is_empty());
     assert_eq!(warming::warm(&database.rocks, &config, &|| true), 0);
     store.poll().unwrap();
 }
