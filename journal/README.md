@@ -256,6 +256,8 @@ These record measurements and test runs in the order in which they were made, th
 | [Accounts of version 0.1](accounts-of-version-0.1.md) | What became of each admitted fault, each lead, and each contradiction in the manual. |
 | [A second set of testers](runs/a-second-set-of-testers.md) | Their finds, the fixes that were undone, and what is still unchecked. |
 | [A third set of testers](runs/a-third-set-of-testers.md) | Their finds, the regressions that stay, and the tests that became weaker. |
+| [A fourth set of testers](runs/a-fourth-set-of-testers.md) | Their finds, and the remedies that were tried |
+| [A fifth set of testers](runs/a-fifth-set-of-testers.md) | Their finds, the last check, the cost, and what is left |
 | [Sorting the expected failures](runs/sorting-the-expected-failures.md) | Which cases of open bugs CI runs, and why not the others. |
 | [Outside cases that were made strict again](runs/outside-cases-made-strict-again.md) | Staging clusters, real waits, and the bound on a relaxed loss. |
 | [Testers after version 0.1](runs/testers-after-version-0.1.md) | What they found and what held, their leads, and what has not been checked. |

@@ -1,6 +1,6 @@
 # A fourth set of testers
 
-All verdicts are model-labelled. The testers wrote none of the code. The first three had about half an hour each, instead of an hour. [The third set](a-third-set-of-testers.md) has its own file.
+All verdicts are model-labelled. The testers wrote none of the code. The first three had about half an hour each, instead of an hour. [The third set](a-third-set-of-testers.md) has its own file, and [the fifth](a-fifth-set-of-testers.md) followed up most of what is open here.
 
 | Tester of | Found | What held |
 |---|---|---|
