@@ -3,11 +3,11 @@
 
 fn main() {
     const SOURCES: [&str; 5] = [
-        "src/rocks/file_checksum.cc",
-        "src/rocks/handover.cc",
-        "src/rocks/label.cc",
-        "src/rocks/long_keys.cc",
-        "src/rocks/write_hook.cc",
+        "src/rows/rocks/file_checksum.cc",
+        "src/rows/rocks/handover.cc",
+        "src/rows/rocks/label.cc",
+        "src/rows/rocks/long_keys.cc",
+        "src/rows/rocks/write_hook.cc",
     ];
     for source in SOURCES {
         println!("cargo::rerun-if-changed={source}");

@@ -4,6 +4,9 @@
 //! and the simulator all run it. It changes nothing, so a request that is refused at any point has
 //! written nothing.
 
+pub(crate) mod own_effects;
+pub(crate) mod past;
+
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use bytes::Bytes;
@@ -12,26 +15,28 @@ use tidemark_etcd::pb::{DeleteRangeResponse, PutResponse, RangeResponse, Respons
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
-use crate::answer::Answer;
-use crate::attachments::attach;
-use crate::authorise::Verdict;
-use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
-use crate::clears::NAME_PREFIX;
 use crate::commands::Rows;
 use crate::commands::compact::compacted;
-use crate::contender::adoption;
-use crate::effect::{detach, remove_key_with};
-use crate::layer::{Changes, Layered};
-use crate::metered::Metered;
-use crate::op::{Compare, Delete, Op, Put, Range, Txn};
-use crate::own_effects::OwnEffects;
-use crate::past::PastRanges;
-use crate::range::{self, Count};
-use crate::request_ref::{Body, RequestRef};
-use crate::survey::Survey;
+use crate::evaluate::own_effects::OwnEffects;
+use crate::evaluate::past::PastRanges;
+use crate::ops::compare;
+use crate::ops::contender::adoption;
+use crate::ops::op::{Compare, Delete, Op, Put, Range, Txn};
+use crate::ops::range;
+use crate::ops::range::Count;
+use crate::ops::survey::Survey;
+use crate::request::answer::Answer;
+use crate::request::authorise::Verdict;
+use crate::request::request_ref::{Body, RequestRef};
+use crate::rows::attachments::attach;
+use crate::rows::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::rows::clears::NAME_PREFIX;
+use crate::rows::effect::{detach, remove_key_with};
+use crate::rows::metered::Metered;
+use crate::state::layer::{Changes, Layered};
 use crate::{
     Clear, Clears, Command, Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous,
-    Refusal, Request, Response, Row, Span, Table, ValueId, View, Visible, compare, lease, revision,
+    Refusal, Request, Response, Row, Span, Table, ValueId, View, Visible, lease, revision,
 };
 
 /// Every node keeps the bounds of each clear in memory, and each round of its sweep writes them again.

@@ -19,100 +19,73 @@
 //! A request that cannot write needs only [`read`] and a view, and any node can evaluate it. The
 //! revision of a write is its log index, and earlier ones are read from the view's [`History`].
 //! Apart from that, the answers are those of etcd 3.4.
+//!
+//! The modules form layers. Each uses only those below it.
+//!
+//! | Modules | Their job |
+//! |---|---|
+//! | `sequencer`, `recent` | The leader's order of writes; every node's latest committed rows |
+//! | `prefetch` | Reading what a batch of writes needs, and preparing their entries |
+//! | `evaluate` | One request against a set of keys, at present or at a past revision |
+//! | `request` | Requests and responses, their encodings, and the rights that they need |
+//! | `commands` | Leases, users, compaction and sweeps |
+//! | `state` | Views of a state, and what applying an entry does to it |
+//! | `auth` | Users, roles and tokens |
+//! | `ops`, `entry` | Single operations; the bytes of a log entry |
+//! | `rows` | Tables, rows, effects, large deletes and the cost of reads |
 
-mod answer;
-mod attachments;
 pub mod auth;
-mod authorise;
-mod budget;
-mod changed_rows;
-mod chunks;
-mod clears;
 mod commands;
-mod compare;
-mod conflicts;
-mod contended_step;
-mod contender;
 mod context;
-mod differing_rows;
-mod draft;
-mod draft_reply;
-mod effect;
 mod entry;
 mod evaluate;
-mod heading;
-mod key_set;
-mod keys;
-pub mod kind;
-mod layer;
-pub mod link;
-mod memory;
-mod meter;
-mod metered;
-mod missing_spans;
-mod op;
-mod overlay;
-mod own_effects;
-mod past;
+mod ops;
 mod prefetch;
-mod progress;
-mod range;
-mod receipt;
 mod recent;
-mod record;
 mod refusal;
 mod request;
-mod request_ref;
-mod response;
+mod rows;
 mod sequencer;
-mod source;
-mod span;
-mod survey;
-mod table;
+mod state;
 #[cfg(any(test, feature = "test-util"))]
 pub mod testing;
 #[cfg(test)]
 mod tests;
-mod txn;
-mod unstored;
-mod validate;
-mod view;
-mod visible;
-mod writes;
 
-pub use attachments::has_unswept_key;
-pub use authorise::changes_policy;
-pub use budget::RESPONSE_BYTES_MAX;
-pub use clears::{Clear, Clears};
 pub use commands::compact::{COMPACTED_KEY, compacted_in};
 pub use commands::{Command, Compacted, GetCompacted, ReleaseSpans, lease, sweep, users};
-pub use contender::contender_key;
 pub use context::{Context, LeaderTime};
-pub use draft::Draft;
-pub use draft_reply::DraftReply;
-pub use effect::{Effect, Previous, remove_key};
 pub use entry::frame::written_at;
 pub use entry::{Effects, UnreadableEffects, has_corrupt_body};
+pub use entry::{kind, link};
+pub use evaluate::past::Past;
 pub use evaluate::{read, read_within};
-pub use heading::Heading;
-pub use keys::{Keys, Meta, Row, ValueId, Visitor, is_long, revision, scan_while};
-pub use memory::MemoryState;
-pub use meter::{Cancellation, Cost, Meter};
-pub use missing_spans::MissingSpans;
-pub use past::Past;
+pub use ops::contender::contender_key;
+pub use ops::missing_spans::MissingSpans;
+pub use ops::range::NOT_COUNTED;
 pub use prefetch::{Prefetched, prefetch};
-pub use progress::{HASH_INTERVAL, Progress};
-pub use range::NOT_COUNTED;
-pub use receipt::{RECEIPT_REPLY_BYTES_MAX, Receipt};
 pub use recent::{Patch, RecentRows};
-pub use record::{Record, RecordRef, RecordStart, Records, WriteMethod};
 pub use refusal::Refusal;
 pub use request::Request;
-pub use response::{EncodedResponse, Response, ResponseRef};
+pub use request::authorise::changes_policy;
+pub use request::heading::Heading;
+pub use request::receipt::{RECEIPT_REPLY_BYTES_MAX, Receipt};
+pub use request::record::{Record, RecordRef, RecordStart, Records, WriteMethod};
+pub use request::response::{EncodedResponse, Response, ResponseRef};
+pub use request::source::Source;
+pub use rows::attachments::has_unswept_key;
+pub use rows::budget::RESPONSE_BYTES_MAX;
+pub use rows::clears::{Clear, Clears};
+pub use rows::effect::{Effect, Previous, remove_key};
+pub use rows::keys::{Keys, Meta, Row, ValueId, Visitor, is_long, revision, scan_while};
+pub use rows::meter::{Cancellation, Cost, Meter};
+pub use rows::span::Span;
+pub use rows::table::{Table, attachment_key};
+pub use rows::visible::Visible;
+pub use sequencer::draft::Draft;
+pub use sequencer::draft_reply::DraftReply;
 pub use sequencer::{DraftTicket, Outcome, ReadTicket, Sequencer, Turn};
-pub use source::Source;
-pub use span::Span;
-pub use table::{Table, attachment_key};
-pub use view::{History, Undo, UndoCursor, View};
-pub use visible::Visible;
-pub use writes::{Content, Membership, Opening, Write, Writes, writes_of};
+pub use state::memory::MemoryState;
+pub use state::progress::{HASH_INTERVAL, Progress};
+pub use state::view::{History, Undo, UndoCursor, View};
+pub use state::writes::{Content, Membership, Opening, Write, Writes, writes_of};

@@ -14,13 +14,14 @@ use tidemark_log::{Entry, Index, Position};
 use tidemark_mutant::mutant;
 
 use crate::auth::Policy;
-use crate::changed_rows::{Change, ChangedRows, bytes_for, try_changes_in};
-use crate::layer::{Changes, Latest, Layer, Layered, Shown};
+use crate::entry::kind;
 use crate::prefetch::Needs;
-use crate::request_ref::RequestRef;
-use crate::unstored::{Runs, Unstored};
+use crate::request::request_ref::RequestRef;
+use crate::state::changed_rows::{Change, ChangedRows, bytes_for, try_changes_in};
+use crate::state::layer::{Changes, Latest, Layer, Layered, Shown};
+use crate::state::unstored::{Runs, Unstored};
 use crate::{
-    Clears, Cost, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor, kind,
+    Clears, Cost, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor,
 };
 
 /// An entry that changes more keys than this is left to the store: there is no time for it here.

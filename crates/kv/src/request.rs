@@ -1,5 +1,15 @@
 //! A client's request. Between nodes it is encoded as a tag byte followed by etcd's protobuf message.
 
+pub(crate) mod answer;
+pub(crate) mod authorise;
+pub(crate) mod differing_rows;
+pub(crate) mod heading;
+pub(crate) mod receipt;
+pub(crate) mod record;
+pub(crate) mod request_ref;
+pub(crate) mod response;
+pub(crate) mod source;
+
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use tidemark_etcd::pb::request_op::Request as Op;
@@ -8,9 +18,10 @@ use tidemark_mutant::mutant;
 
 use crate::auth::Principal;
 use crate::commands::{Access, Command};
-use crate::op::Put;
-use crate::txn::ops;
-use crate::{Refusal, Span, validate};
+use crate::ops::op::Put;
+use crate::ops::txn::ops;
+use crate::ops::validate;
+use crate::{Refusal, Span};
 
 pub(crate) const TAG_RANGE: u8 = 1;
 pub(crate) const TAG_PUT: u8 = 2;

@@ -23,6 +23,12 @@
 //! - Give a write's response only when that index is committed in this term, and any other
 //!   outcome only when `saw` is committed and leadership is confirmed.
 
+pub(crate) mod conflicts;
+pub(crate) mod contended_step;
+pub(crate) mod draft;
+pub(crate) mod draft_reply;
+pub(crate) mod overlay;
+
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -33,20 +39,20 @@ use bytes::Bytes;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
-use crate::authorise::{Judged, SequencedPolicy, Verdict};
-use crate::changed_rows::{Change, changes_in};
-use crate::chunks::Chunks;
-use crate::conflicts::Conflicts;
-use crate::contended_step::{resort_to_hiding, without_detached_keys};
 use crate::context::Context;
-use crate::draft::DraftEffects;
 use crate::entry::Encoder;
 use crate::evaluate::{Evaluated, evaluate, evaluate_surveyed};
-use crate::key_set::Footprint;
-use crate::layer::Layered;
-use crate::overlay::Overlay;
+use crate::prefetch::chunks::Chunks;
 use crate::prefetch::{Lists, Needs, Prepared, Rows, have_one_length};
-use crate::request_ref::{RequestRef, recycled};
+use crate::request::authorise::{Judged, SequencedPolicy, Verdict};
+use crate::request::request_ref::{RequestRef, recycled};
+use crate::rows::key_set::Footprint;
+use crate::sequencer::conflicts::Conflicts;
+use crate::sequencer::contended_step::{resort_to_hiding, without_detached_keys};
+use crate::sequencer::draft::DraftEffects;
+use crate::sequencer::overlay::Overlay;
+use crate::state::changed_rows::{Change, changes_in};
+use crate::state::layer::Layered;
 use crate::{
     Cost, Draft, DraftReply, Effect, Effects, Heading, Keys, Meter, Prefetched, RecordStart,
     Refusal, Request, Response, ResponseRef, Source, revision,
@@ -99,7 +105,7 @@ pub struct ReadTicket {
 pub enum Outcome<R = Response> {
     /// It changes something, and takes the next index.
     Write {
-        /// The payload of its [`kind::EFFECTS`](crate::kind::EFFECTS) entry.
+        /// The payload of its [`kind::EFFECTS`](crate::entry::kind::EFFECTS) entry.
         effects: Bytes,
         /// The answer, once the entry is committed.
         response: R,

@@ -8,7 +8,7 @@
 #![no_main]
 
 #[expect(dead_code, reason = "other methods use the rest")]
-#[path = "../src/api/decode.rs"]
+#[path = "../src/api/call/decode.rs"]
 mod decode;
 
 use std::sync::LazyLock;

@@ -8,7 +8,7 @@ use tidemark_core::NewCall;
 use tidemark_log::{Index, Notice};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::api::caller::Caller;
+use crate::api::call::caller::Caller;
 use crate::mailbox::Mailbox;
 use crate::peer::PeerEvent;
 use crate::peer::catch_up::CatchUpEvent;

@@ -12,10 +12,10 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
 use crate::api::backend::Backend;
-use crate::api::logged_policy::LoggedPolicy;
-use crate::api::placement::{Answers, ClientThreads};
+use crate::api::backend::logged_policy::LoggedPolicy;
+use crate::api::backend::users::UsersMark;
+use crate::api::connection::placement::{Answers, ClientThreads};
 use crate::api::probes::Probes;
-use crate::api::users::UsersMark;
 use crate::api::{ApiServer, ClientListener};
 use crate::config::{Config, Port};
 use crate::directory_lock::DirectoryLock;

@@ -10,7 +10,7 @@ use tidemark_replica::{Identity, Start};
 use tidemark_scheduler::Scheduler;
 use tidemark_store::{SnapshotGuard, Store, StoreConfig};
 
-use crate::api::caller::Caller;
+use crate::api::call::caller::Caller;
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::event::{Event, Inbox};

@@ -10,7 +10,7 @@ use tidemark_scheduler::Scheduler;
 use tidemark_store::{SnapshotGuard, Store};
 use tidemark_task::BackgroundTask;
 
-use crate::api::caller::Caller;
+use crate::api::call::caller::Caller;
 use crate::config::Config;
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};

@@ -129,7 +129,7 @@ impl StoreConfig {
         self.open_files_max / 2
     }
 
-    /// How much of the tables' filters and indexes is [kept in the page cache](crate::warming). By default that is all
+    /// How much of the tables' filters and indexes is [kept in the page cache](crate::rows::warming). By default that is all
     /// of them for a billion keys.
     pub(crate) fn warm_bytes_max(&self) -> u64 {
         2 * self.memory_bytes as u64

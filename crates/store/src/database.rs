@@ -1,5 +1,16 @@
 //! A database: rows in RocksDB and the blobs that they refer to, together in one directory.
 
+pub(crate) mod backfill;
+pub(crate) mod differences;
+pub(crate) mod history;
+pub(crate) mod job;
+pub(crate) mod page;
+pub(crate) mod recheck;
+pub(crate) mod renumbering;
+pub(crate) mod stats;
+pub(crate) mod trail;
+pub(crate) mod view;
+
 use std::fs::{File, TryLockError};
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -16,30 +27,31 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 use tidemark_scheduler::Class;
 
-use crate::backfill::{self, Backfill};
 use crate::blobs::{
     BlobContext, BlobList, BlobStore, BlobTombstones, DAMAGE_FILE, LIST_FILE,
     check_rows_have_values, files_add_up_to, find_orphans,
 };
-use crate::checksum::{FileInfo, crc32c};
 use crate::config::StoreConfig;
-use crate::deletion_room::DeletionRoom;
-use crate::differences::Differences;
-use crate::directory::{Generation, StateDirectory};
+use crate::database::backfill::Backfill;
+use crate::database::differences::Differences;
+use crate::database::history::{Found, Retention};
+use crate::database::recheck::Recheck;
+use crate::database::trail::Trail;
 use crate::error::{At, StoreError};
-use crate::history::{Found, Retention};
-use crate::holes::Holes;
+use crate::files::checksum::{FileInfo, crc32c};
+use crate::files::directory::{Generation, StateDirectory};
 use crate::migration::settle_pruning;
 use crate::parallel::both;
-use crate::recheck::Recheck;
-use crate::rocks::layout::{self, Batch};
-use crate::rocks::undo::Expiry;
-use crate::rocks::{
+use crate::rows::deletion_room::DeletionRoom;
+use crate::rows::holes::Holes;
+use crate::rows::rocks::layout;
+use crate::rows::rocks::layout::Batch;
+use crate::rows::rocks::undo::Expiry;
+use crate::rows::rocks::{
     Purpose, Rocks, TableFiles, check_tables, options, scan, snapshot_progress,
     versions_and_deletions_of,
 };
-use crate::trail::Trail;
-use crate::warming;
+use crate::rows::warming;
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;

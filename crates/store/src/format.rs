@@ -21,10 +21,10 @@ use tidemark_disk::RealDisk;
 use tidemark_formats::{ClusterVersion, STATE};
 
 use crate::StoreError;
-use crate::checksum::crc32c;
-use crate::directory::StateDirectory;
-use crate::durable;
 use crate::error::{disk_answers, is_unreadable};
+use crate::files::checksum::crc32c;
+use crate::files::directory::StateDirectory;
+use crate::files::durable;
 use crate::migration::is_version_1;
 
 /// The version to which opening raises an older state. It is that of the oldest cluster version, because the

@@ -19,87 +19,56 @@
 //! |---|---|
 //! | `store` | The public interface, and which database is live |
 //! | `sparse` | Builds huge states for benchmarks. It is compiled only with the feature `sparse` |
-//! | `snapshot`, `scrub`, `compare` | Copying the state to a peer or a backup; looking for corruption, and for rows that differ from a peer's |
-//! | `unswept` | Deleting the rows that the leader of a sweep has lacked |
-//! | `readable`, `loss` | Verifying a stopped state, and rescuing what can be read of it; naming the rest |
-//! | `view`, `stats`, `job`, `format` | Reads; measurements; background work; the version check |
-//! | `database` | One RocksDB together with its blobs |
-//! | `differences`, `trail` | The rows that are known to differ from a peer's; the recent running hashes |
-//! | `history` | How far back past revisions can be read |
-//! | `backfill` | Adding hashes to the rows that have none |
-//! | `warming` | Keeping the tables' filters and indexes cached |
-//! | `recheck` | Which files have been read since the open, so that the log may drop their entries |
-//! | `rocks` | The rows: their encoding, RocksDB's options and the repair of its MANIFEST |
-//! | `memtable` | The records that have changed since the last snapshot |
+//! | `transfer` | Copying the state to a peer or a backup, and mending it from the peers |
+//! | `repair` | Looking for corruption, and for rows that differ from a peer's; verifying a stopped state, and rescuing what can be read of it |
+//! | `database` | One RocksDB together with its blobs: its views, its history and its background work |
+//! | `rows` | The rows: the memtable, their encoding in RocksDB, its options and the repair of its MANIFEST |
 //! | `blobs` | Blob buffers, blob files, their garbage collection and their repair |
-//! | `migration` | Reading what earlier versions wrote |
+//! | `format`, `migration` | The version check; reading what earlier versions wrote |
+//! | `files` | The directory's layout, durable writes, checksums, slow deletion and free disk space |
 //! | `slot` | Where a blob is in its file, and the hash that identifies it |
-//! | `deleter`, `directory`, `space` | Slow deletion; the directory's layout; free disk space |
-//! | `checksum`, `durable`, `varint`, `parallel`, `config`, `error` | Building blocks |
+//! | `varint`, `parallel`, `config`, `error` | Building blocks |
 
-mod backfill;
 mod blobs;
-mod block_cache;
-mod checksum;
-mod compare;
 mod config;
 mod database;
-mod deleter;
-mod deletion_room;
-mod differences;
-mod directory;
-mod durable;
 mod error;
+mod files;
 mod format;
-mod history;
-mod holes;
-mod job;
-mod loss;
-mod memtable;
 mod migration;
-mod page;
 mod parallel;
-mod readable;
-mod recheck;
-mod renumbering;
-mod rocks;
-mod scrub;
+mod repair;
+mod rows;
 mod slot;
-mod snapshot;
-mod space;
 #[cfg(feature = "sparse")]
 pub mod sparse;
-mod stats;
 mod store;
 #[cfg(test)]
 mod tests;
-mod trail;
-mod unswept;
+mod transfer;
 mod varint;
-mod view;
-mod warming;
 
 pub use blobs::{
     Answered, DamageReport, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter,
 };
-pub use block_cache::BlockCache;
-pub use checksum::{CheckedFile, FileInfo, PIECE_BYTES};
-pub use compare::{Compared, FIRST_ROW};
 pub use config::StoreConfig;
 pub use database::SnapshotGuard;
-pub use differences::list_of_differences;
+pub use database::differences::list_of_differences;
+pub use database::page::Page;
+pub use database::stats::StoreStats;
+pub use database::view::StoreView;
 pub use error::StoreError;
+pub use files::checksum::{CheckedFile, FileInfo, PIECE_BYTES};
 pub use format::{FormatFileStatus, check_state_format, cluster_version_in};
-pub use loss::{KeySpan, LostValue};
-pub use page::Page;
-pub use readable::{
+pub use repair::compare::{Compared, FIRST_ROW};
+pub use repair::loss::{KeySpan, LostValue};
+pub use repair::readable::{
     ReadableState, Tail, replace_state, rescue_state, set_damaged_state_aside, verify_state,
 };
-pub use scrub::{Scrub, damage_in_state};
-pub use snapshot::{
+pub use repair::scrub::{Scrub, damage_in_state};
+pub use rows::block_cache::BlockCache;
+pub use store::Store;
+pub use transfer::{
     Backup, Changes, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, RowReply,
     RowRequest, StagedCheckpoint, StateReply, StateRequest, Summary, copy_raw_files,
 };
-pub use stats::StoreStats;
-pub use store::Store;
-pub use view::StoreView;

@@ -12,15 +12,15 @@ use tidemark_log::Index;
 
 pub use crate::blobs::sparse::{SparseBlob, SparseFile};
 use crate::blobs::sparse::{save_list, write_file};
-use crate::checksum::crc32c;
 use crate::config::StoreConfig;
 use crate::database::create_empty;
-use crate::directory::StateDirectory;
 use crate::error::{At, StoreError};
+use crate::files::checksum::crc32c;
+use crate::files::directory::StateDirectory;
 use crate::format::write_format_file;
-use crate::rocks::Rocks;
-use crate::rocks::layout::{BACKFILL_KEY, Batch, ROW};
-use crate::rocks::options::{block_cache, write_options};
+use crate::rows::rocks::Rocks;
+use crate::rows::rocks::layout::{BACKFILL_KEY, Batch, ROW};
+use crate::rows::rocks::options::{block_cache, write_options};
 
 /// A sparse state that is being built.
 pub struct SparseState {

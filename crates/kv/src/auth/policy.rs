@@ -11,9 +11,9 @@ use super::principal::{Principal, Proof};
 use super::rights::{Rights, Role, Use};
 use super::rows::{ROLE_PREFIX, ROOT, RoleRow, SETTINGS_KEY, Settings, USER_PREFIX, UserRow};
 use super::token::Key;
-use crate::missing_spans::MissingSpans;
+use crate::ops::missing_spans::MissingSpans;
 use crate::refusal::{POLICY_MIB_MAX, Refusal};
-use crate::span::Span;
+use crate::rows::span::Span;
 
 /// The memory that a user or a role takes besides its row.
 const ROW_OVERHEAD_BYTES: usize = 320;

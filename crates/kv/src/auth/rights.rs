@@ -8,8 +8,8 @@ use tidemark_etcd::pb::permission::Type;
 use tidemark_mutant::mutant;
 
 use super::rows::RoleRow;
-use crate::key_set::End;
-use crate::span::Span;
+use crate::rows::key_set::End;
+use crate::rows::span::Span;
 
 /// Merging a range with the others takes about as long as so many searches of a role.
 const STEPS_PER_MERGED_RANGE: usize = 8;

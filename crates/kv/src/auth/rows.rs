@@ -10,7 +10,7 @@ use bytes::Bytes;
 use prost::Message;
 use tidemark_etcd::pb::Permission;
 
-use crate::span::Span;
+use crate::rows::span::Span;
 
 /// The name of the role that may do everything, and of the user who must have it.
 pub const ROOT: &str = "root";

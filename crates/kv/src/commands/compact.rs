@@ -10,11 +10,11 @@ use tidemark_formats::ClusterVersion;
 use tidemark_log::Index;
 
 use super::kind::{Access, Kind, Rows};
-use crate::keys::{Keys, revision};
 use crate::refusal::Refusal;
-use crate::span::Span;
-use crate::table::Table;
-use crate::writes::Write;
+use crate::rows::keys::{Keys, revision};
+use crate::rows::span::Span;
+use crate::rows::table::Table;
+use crate::state::writes::Write;
 
 /// The key of the compacted revision's row. Its value is the revision, in eight big-endian bytes.
 pub const COMPACTED_KEY: &[u8] = b"compacted";

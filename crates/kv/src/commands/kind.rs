@@ -5,14 +5,14 @@ use prost::Message;
 use tidemark_formats::ClusterVersion;
 use tidemark_log::Index;
 
-use crate::attachments::Named;
 use crate::auth::Use;
 use crate::context::Context;
-use crate::effect::Effect;
-use crate::keys::{Keys, ValueId};
 use crate::refusal::Refusal;
-use crate::span::Span;
-use crate::table::Table;
+use crate::rows::attachments::Named;
+use crate::rows::effect::Effect;
+use crate::rows::keys::{Keys, ValueId};
+use crate::rows::span::Span;
+use crate::rows::table::Table;
 
 /// Where a command is evaluated.
 #[derive(Clone, Copy, PartialEq, Eq)]

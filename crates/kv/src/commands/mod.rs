@@ -20,11 +20,11 @@ use tidemark_etcd::pb::{
 pub use self::compact::{Compacted, GetCompacted};
 pub(crate) use self::kind::{Access, Kind, Right, Rows};
 pub use self::release::ReleaseSpans;
-use crate::attachments::Named;
-use crate::keys::Keys;
 use crate::refusal::Refusal;
-use crate::span::Span;
-use crate::table::Table;
+use crate::rows::attachments::Named;
+use crate::rows::keys::Keys;
+use crate::rows::span::Span;
+use crate::rows::table::Table;
 
 /// A command is refused until the cluster's version has it.
 ///

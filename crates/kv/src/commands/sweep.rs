@@ -10,13 +10,13 @@ use tidemark_formats::ClusterVersion;
 use tidemark_mutant::mutant;
 
 use super::kind::{Access, Kind, Rows};
-use crate::attachments::OfLease;
-use crate::clears::Clear;
-use crate::effect::remove_key;
-use crate::keys::{Keys, Row, scan_while};
 use crate::refusal::Refusal;
-use crate::span::Span;
-use crate::table::Table;
+use crate::rows::attachments::OfLease;
+use crate::rows::clears::Clear;
+use crate::rows::effect::remove_key;
+use crate::rows::keys::{Keys, Row, scan_while};
+use crate::rows::span::Span;
+use crate::rows::table::Table;
 
 /// A search ends once it has visited this many rows, or has found keys of this size.
 const VISITED_ROWS_MAX: usize = 16_384;

@@ -62,7 +62,11 @@ pub fn written_at(cluster: ClusterVersion, payload: Bytes) -> Bytes {
 
 /// The part of a payload that its hash covers. That is all of it, unless it has a body.
 pub(crate) fn head_of(kind: u8, payload: &[u8]) -> &[u8] {
-    if kind == crate::kind::EFFECTS { &payload[..Frame::of(payload).list.end] } else { payload }
+    if kind == crate::entry::kind::EFFECTS {
+        &payload[..Frame::of(payload).list.end]
+    } else {
+        payload
+    }
 }
 
 /// Splits a payload into its link, if it has one, and the rest.

@@ -5,7 +5,7 @@
 //! head    = link? receipt? 0x08 length list       `length` is that of the list, in 4 bytes
 //! ```
 //!
-//! The *head* is what the leader decides: the [link](crate::link), the [receipt](crate::Receipt) of a
+//! The *head* is what the leader decides: the [link](crate::entry::link), the [receipt](crate::Receipt) of a
 //! forwarded write, and the *list* of effects. The *body* is the client's bytes. The list names each long
 //! key or value by its place in the body and by its hash, so the head alone identifies the entry.
 //!
@@ -15,6 +15,8 @@
 //! `frame` finds these parts, `list` encodes and decodes the list, and `old` decodes versions 2 to 4.
 
 pub(crate) mod frame;
+pub mod kind;
+pub mod link;
 mod list;
 mod old;
 #[cfg(test)]
@@ -30,7 +32,7 @@ use tidemark_log::{Entry, Index};
 
 use self::frame::{Frame, Version};
 pub(crate) use self::list::{Encoder, hash_of};
-use crate::{Effect, Previous, Table, ValueId, kind};
+use crate::{Effect, Previous, Table, ValueId};
 
 /// An entry that passed its checksum, but whose kind or effects this build does not understand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

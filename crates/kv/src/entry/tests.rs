@@ -5,7 +5,8 @@ use tidemark_log::{Entry, Index, Position, Term};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Effects, Encoder, has_corrupt_body};
-use crate::{Effect, Meta, Previous, Progress, Receipt, Table, ValueId, kind, link, writes_of};
+use crate::entry::{kind, link};
+use crate::{Effect, Meta, Previous, Progress, Receipt, Table, ValueId, writes_of};
 
 const INDEX: Index = Index(300);
 const LONG: &[u8] = &[b'v'; 129];

@@ -5,6 +5,7 @@
 //! of a transaction are read, because entries that are not yet applied may decide which one runs.
 //! If that is too much, or meets a damaged value, only the values that the request uses are read.
 
+pub(crate) mod chunks;
 mod prepared;
 mod rows;
 
@@ -18,19 +19,19 @@ use tidemark_log::Index;
 
 pub(crate) use self::prepared::{Lists, Prepared, have_one_length};
 pub(crate) use self::rows::Rows;
-use crate::attachments::{Named, attached_key};
 use crate::auth::Policy;
-use crate::authorise::{Judged, Verdict};
-use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::commands::compact;
 use crate::context::Context;
 use crate::evaluate::evaluate_surveyed;
-use crate::metered::Metered;
-use crate::op::{Compare, Delete, Op, Put, Range, Txn};
-use crate::past::{PastAnswers, PastRanges};
-use crate::range;
-use crate::request_ref::{Body, RequestRef, recycled};
-use crate::survey::{Questions, Survey};
+use crate::evaluate::past::{PastAnswers, PastRanges};
+use crate::ops::op::{Compare, Delete, Op, Put, Range, Txn};
+use crate::ops::range;
+use crate::ops::survey::{Questions, Survey};
+use crate::request::authorise::{Judged, Verdict};
+use crate::request::request_ref::{Body, RequestRef, recycled};
+use crate::rows::attachments::{Named, attached_key};
+use crate::rows::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
+use crate::rows::metered::Metered;
 use crate::{
     Clears, Cost, Keys, Meta, Meter, RecordStart, Refusal, Request, Row, Source, Span, Table, View,
     Visitor,

@@ -13,12 +13,12 @@ use prost::encoding::{decode_varint, encode_varint, encoded_len_varint};
 use tidemark_log::Index;
 
 use super::{Needs, Rows};
-use crate::answer::Answer;
-use crate::changed_rows::{Change, ChangedRows, RowHash, changes_in};
-use crate::chunks::{Chunks, SHARED_BYTES_MAX};
 use crate::entry::Encoder;
 use crate::evaluate::{Evaluated, evaluate};
-use crate::request_ref::RequestRef;
+use crate::prefetch::chunks::{Chunks, SHARED_BYTES_MAX};
+use crate::request::answer::Answer;
+use crate::request::request_ref::RequestRef;
+use crate::state::changed_rows::{Change, ChangedRows, RowHash, changes_in};
 use crate::{Context, Cost, Heading, Meter, ResponseRef, revision};
 
 /// A longer response is left to the sequencer, which knows whether there is room for it.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::past::PastAnswers;
+use crate::evaluate::past::PastAnswers;
 use crate::{Clears, Keys, Meta, Refusal, Row, Span, Table, Visitor};
 
 /// The memory of one write's rows is used for another's if it is no larger than this.

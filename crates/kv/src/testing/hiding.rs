@@ -3,8 +3,9 @@
 use tidemark_etcd::pb::RangeRequest;
 
 use super::{ENTRY_BYTES_MAX, Serial};
+use crate::entry::kind;
 use crate::sweep::{FindHidden, Hidden, Sweep};
-use crate::{Command, Refusal, Request, Response, View, kind, read};
+use crate::{Command, Refusal, Request, Response, View, read};
 
 /// The models. They have the same revisions, and must give the same answers.
 pub struct Twins {

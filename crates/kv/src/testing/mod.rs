@@ -13,10 +13,11 @@ use tidemark_log::{Entry, Index, Term};
 pub use self::hiding::{Twins, round_of_sweep};
 pub use self::requests::Requests;
 use crate::entry::Encoder;
+use crate::entry::kind;
 use crate::prefetch::prefetch_unprepared;
 use crate::{
     Command, Compacted, Context, Cost, Draft, Effect, GetCompacted, MemoryState, Meter, Outcome,
-    Refusal, Request, Response, Sequencer, Table, ValueId, View, kind, read,
+    Refusal, Request, Response, Sequencer, Table, ValueId, View, read,
 };
 
 /// The largest entry that the model writes.

@@ -6,10 +6,11 @@ use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{Compare, DeleteRangeRequest, RangeRequest, RequestOp, TxnRequest};
 
+use crate::entry::kind;
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, Twins, everything, put, round_of_sweep};
 use crate::{
     Command, Cost, Draft, DraftReply, DraftTicket, Keys, MemoryState, Meter, Outcome, Refusal,
-    Request, Response, Sequencer, Span, Table, View, Write, kind, prefetch, revision, writes_of,
+    Request, Response, Sequencer, Span, Table, View, Write, prefetch, revision, writes_of,
 };
 
 /// A leader whose log is that of the hiding twin, and whose state lags behind it.

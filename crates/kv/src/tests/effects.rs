@@ -5,11 +5,12 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{Compare, DeleteRangeRequest, PutRequest, RequestOp, TxnRequest};
 use tidemark_log::Index;
 
-use crate::layer::{Layer, Layered};
+use crate::entry::link;
+use crate::state::layer::{Layer, Layered};
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, contents, put};
 use crate::{
     Effect, Effects, Heading, Keys, Meta, Outcome, Previous, Request, Response, Sequencer, Source,
-    Span, Table, ValueId, View, attachment_key, link, prefetch, revision,
+    Span, Table, ValueId, View, attachment_key, prefetch, revision,
 };
 
 fn last_effects(model: &Serial) -> Vec<Effect> {

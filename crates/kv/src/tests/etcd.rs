@@ -9,11 +9,11 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{CompactionResponse, TxnRequest};
 use tidemark_etcd::{CallError, Client};
 
+use crate::entry::kind;
+use crate::ops::txn::ops;
 use crate::testing::{Requests, Serial, compact, everything, put, round_of_sweep};
-use crate::txn::ops;
 use crate::{
-    Command, Effects, EncodedResponse, MemoryState, Refusal, Request, Response, View, kind,
-    revision,
+    Command, Effects, EncodedResponse, MemoryState, Refusal, Request, Response, View, revision,
 };
 
 pub(super) struct Etcd {

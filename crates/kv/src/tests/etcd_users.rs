@@ -10,10 +10,10 @@ use tidemark_etcd::{CallError, Client, method, pb};
 
 use super::etcd::{Etcd, could_crash_etcd};
 use crate::auth::{Principal, ROOT};
+use crate::ops::txn::ops;
 use crate::prefetch::Needs;
-use crate::request_ref::RequestRef;
+use crate::request::request_ref::RequestRef;
 use crate::testing::{Requests, Serial};
-use crate::txn::ops;
 use crate::users::{Action, Change, GetRole, GetUser, ListNames};
 use crate::{Command, Refusal, Request, Response, Span};
 

@@ -364,7 +364,7 @@ fn a_closed_lease_ends_whatever_happens_during_the_draft_unless_its_own_row_chan
             let adopted =
                 sequencer.adopt(ticket, &step, &mut of_step, model.next_index(), usize::MAX);
             let outcome = effects_of(adopted).map(|effects| {
-                model.append(crate::kind::EFFECTS, effects.unwrap());
+                model.append(crate::entry::kind::EFFECTS, effects.unwrap());
                 count_at(&model, 0)
             });
             assert_eq!(outcome, left.ok_or(Refusal::Contended));

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 
-use crate::request_ref::RequestRef;
+use crate::entry::kind;
+use crate::request::request_ref::RequestRef;
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, put};
 use crate::{
-    MemoryState, Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer, View, kind,
-    prefetch, revision,
+    MemoryState, Outcome, Prefetched, ReadTicket, Refusal, Request, Sequencer, View, prefetch,
+    revision,
 };
 
 struct Admitted {

@@ -5,11 +5,11 @@ use std::cell::Cell;
 use bytes::Bytes;
 use tidemark_etcd::pb::{LeaseGrantRequest, Permission, PutRequest};
 
-use crate::attachments::Named;
 use crate::auth::{Principal, ROOT, Token};
-use crate::authorise::Verdict;
 use crate::lease::Revoke;
-use crate::request_ref::RequestRef;
+use crate::request::authorise::Verdict;
+use crate::request::request_ref::RequestRef;
+use crate::rows::attachments::Named;
 use crate::testing::{ENTRY_BYTES_MAX, Serial, put};
 use crate::users::{Action, Change};
 use crate::{

@@ -1,5 +1,8 @@
 //! Everything that the API server needs from the rest of the node.
 
+pub(crate) mod logged_policy;
+pub(crate) mod users;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -17,11 +20,11 @@ use tidemark_scheduler::Scheduler;
 use tidemark_store::Store;
 use tokio::sync::{oneshot, watch};
 
-use super::audit;
-use super::caller::{Caller, Terms, encoded, mismatched_reply};
-use super::logged_policy::LoggedPolicy;
-use super::requester::Requester;
-use super::users::{Users, UsersMark};
+use crate::api::backend::logged_policy::LoggedPolicy;
+use crate::api::backend::users::{Users, UsersMark};
+use crate::api::call::audit;
+use crate::api::call::caller::{Caller, Terms, encoded, mismatched_reply};
+use crate::api::call::requester::Requester;
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
 use crate::peer::Handshake;

@@ -4,6 +4,14 @@
 //!
 //! A call that is dropped unanswered still gets a status: see [`Unanswered`].
 
+pub(in crate::api) mod audit;
+pub(crate) mod caller;
+pub(in crate::api) mod decode;
+pub(in crate::api) mod inbox;
+pub(in crate::api) mod requester;
+pub(in crate::api) mod shared_read;
+pub(in crate::api) mod stopwatch;
+
 use std::future::poll_fn;
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Waker};
@@ -21,11 +29,10 @@ use tidemark_etcd::{Code, Status};
 use tidemark_kv::EncodedResponse;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::audit;
 use super::budget::{Account, Charge, Pool};
-use super::inbox::{self, Inbox};
-use super::requester::Requester;
-use super::stopwatch::Stopwatch;
+use crate::api::call::inbox::Inbox;
+use crate::api::call::requester::Requester;
+use crate::api::call::stopwatch::Stopwatch;
 use crate::observe::calls::MethodId;
 use crate::observe::metrics::{Cause, Metrics};
 
@@ -281,7 +288,7 @@ impl Call {
     /// Begins an answer of many messages.
     pub(super) fn into_stream(self) -> Option<(Requests, Replies)> {
         let replies = self.responder.into_replies()?;
-        Some((self.requests.up_to(super::decode::SMALL_BYTES_MAX), replies))
+        Some((self.requests.up_to(crate::api::call::decode::SMALL_BYTES_MAX), replies))
     }
 }
 

@@ -4,6 +4,11 @@
 //! the requests that have arrived. A call needs no task and no future, unless its request arrives in
 //! pieces. A connection that has used up its turn goes on after every other socket has been looked at.
 
+pub(in crate::api) mod authority;
+pub(in crate::api) mod doorway;
+pub(crate) mod placement;
+pub(in crate::api) mod socket;
+
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -20,8 +25,8 @@ use super::budget::{Account, Charge, Pool};
 use super::call::Outgoing;
 use super::dispatch::{self, Dispatcher, Receiving};
 use super::gateway::{self, Gateway, Http2Requests};
-use super::interruptions::{EVICTED, Interruptions, sleep};
-use super::socket::Socket;
+use crate::api::connection::socket::Socket;
+use crate::api::dispatch::interruptions::{EVICTED, Interruptions, sleep};
 use crate::net::tls::Stream;
 
 /// What a stream takes in h2's tables.
@@ -205,8 +210,8 @@ mod tests {
     use tokio::io::AsyncWriteExt;
     use tokio::net::{TcpListener, TcpStream};
 
-    use super::super::authority::{END_HEADERS, HEADERS, PREFACE, SETTINGS, frame};
     use super::*;
+    use crate::api::connection::authority::{END_HEADERS, HEADERS, PREFACE, SETTINGS, frame};
 
     #[test]
     fn the_tables_of_a_past_burst_take_nothing_from_later_calls() {

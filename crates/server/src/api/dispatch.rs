@@ -1,5 +1,8 @@
 //! Passes each gRPC call of one client to its method. Calls that came as JSON enter here too.
 
+pub(in crate::api) mod interruptions;
+pub(in crate::api) mod route;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -12,9 +15,9 @@ use http::request::Parts;
 
 use super::budget::Account;
 use super::call::{Call, Outgoing};
-use super::requester::Credentials;
-use super::route::{self, Method};
 use super::service::Service;
+use crate::api::call::requester::Credentials;
+use crate::api::dispatch::route::Method;
 use crate::observe::calls::MethodId;
 
 /// The HTTP/2 flow-control window. It is wide enough that a large request never waits for credit,

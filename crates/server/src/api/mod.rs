@@ -1,52 +1,24 @@
 //! The API server: everything that a client or an operator can connect to.
 //!
 //! Clients' connections are served on the driver's thread, unless the node leads or is very busy: see
-//! `placement`. Each connection has a budget of time for each turn. Whatever may take longer runs
+//! `connection::placement`. Each connection has a budget of time for each turn. Whatever may take longer runs
 //! elsewhere: handshakes, watches, backups, probes and the rarer methods.
 //!
-//! A request passes through these modules in order: `doorway`, `socket`, `connection`, `dispatch`, `call`, `route`, `decode`
-//! and `services`. Its answer comes back through `caller`, and its memory is counted in `budget`. A call
-//! that is served on another thread reads its bytes from an `inbox`. The
-//! change feed is served by `watch` and `watch_hub`, a range of over 32 MiB by `long_range`, backups by `backup`,
-//! `HashKV` by `hash`, JSON by `gateway`, and the HTTP port by `probes`. [`own`] defines the methods that etcd does not have.
+//! A request passes through `connection`, `dispatch` and `services`, as a `call` whose memory is counted in `budget`.
+//! The services share a `service`, and reach the rest of the node through `backend`. `watch_hub` feeds the watches, `login`
+//! checks passwords, `gateway` serves JSON, and `probes` the HTTP port. [`own`] defines the methods that etcd does not have.
 
-mod audience;
-mod audit;
-mod authority;
 pub(crate) mod backend;
-mod backup;
 mod budget;
-mod call;
-pub(crate) mod caller;
-mod connection;
-mod decode;
+pub(crate) mod call;
+pub(crate) mod connection;
 mod dispatch;
-mod doorway;
 mod gateway;
-mod handler;
-mod hash;
-mod inbox;
-mod interruptions;
-mod leaderless;
-mod log_reads;
-pub(crate) mod logged_policy;
-mod long_range;
+mod login;
 pub mod own;
-mod passwords;
-pub(crate) mod placement;
-mod policy_reads;
 pub(crate) mod probes;
-mod renewals;
-mod requester;
-mod route;
 mod service;
 mod services;
-mod shared_read;
-mod socket;
-mod stopwatch;
-pub(crate) mod users;
-mod verifiers;
-pub mod watch;
 mod watch_hub;
 
 use std::io;
@@ -54,21 +26,20 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use call::requester::{Credentials, Requester};
 use connection::Connection;
+use connection::doorway::{self, Protocol};
+use connection::placement::Placement;
 use dispatch::Dispatcher;
-use doorway::Protocol;
 use futures_util::future::BoxFuture;
 use gateway::{Gateway, GatewayThread};
-use placement::Placement;
 use probes::Probes;
-use requester::{Credentials, Requester};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use service::Service;
 use tidemark_kv::auth::Principal;
 use tokio::net::{TcpListener, TcpStream};
 
-pub use self::audit::AUDIT_TARGET;
 use crate::api::backend::Backend;
 use crate::config::{Config, Port};
 use crate::net::connection_pool::{ConnectionPool, Slot};
@@ -77,6 +48,7 @@ use crate::net::tls::ClientTls;
 use crate::observe::log_limit::LogLimit;
 use crate::observe::metrics::Metrics;
 use crate::runtime_thread::RuntimeThread;
+pub use call::audit::AUDIT_TARGET;
 
 /// etcd's default `--max-request-bytes`.
 pub const REQUEST_BYTES_MAX: usize = 3 << 19;

@@ -1,5 +1,8 @@
 //! What the gRPC services share: the way to the driver, and the state of watches and backups.
 
+pub(in crate::api) mod long_range;
+pub(in crate::api) mod renewals;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
@@ -11,15 +14,15 @@ use tidemark_kv::{Record, Request};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
-use super::audit;
 use super::budget::{Budget, Pool};
 use super::call::Call;
-use super::caller::Caller;
-use super::long_range::LongRanges;
-use super::passwords::Passwords;
-use super::renewals::Renewals;
 use super::watch_hub::WatchHub;
 use crate::api::backend::Backend;
+use crate::api::call::audit;
+use crate::api::call::caller::Caller;
+use crate::api::login::passwords::Passwords;
+use crate::api::service::long_range::LongRanges;
+use crate::api::service::renewals::Renewals;
 use crate::config::Config;
 use crate::observe::lease_count::LeaseCount;
 use crate::observe::metrics::Metrics;
@@ -77,7 +80,7 @@ impl Service {
         aside.spawn(Arc::clone(&budget).evict_the_stalled());
         let backup_calls =
             (budget.limit_bytes(Pool::Calls) / BACKUP_REPLY_BYTES_MAX).min(BACKUP_CALLS_MAX);
-        aside.spawn(super::verifiers::replace_hashes(Arc::clone(&backend)));
+        aside.spawn(crate::api::login::verifiers::replace_hashes(Arc::clone(&backend)));
         aside.spawn(Arc::clone(&backend).maintain_users_mark(config.data_dir.clone()));
         Self {
             budget,

@@ -3,6 +3,9 @@
 //! Each of the hub's duties is a task of its own, on the thread that runs the streams. So a hung read holds up
 //! only the watchers that need it. The driver wakes one task however many streams there are, and none if there are none.
 
+pub(in crate::api) mod log_reads;
+pub(in crate::api) mod policy_reads;
+
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,10 +26,10 @@ use tokio::time::sleep;
 use super::backend::Backend;
 use super::budget::{Account, Charge};
 use super::call::shutting_down;
-use super::log_reads::LogReads;
-use super::policy_reads::PolicyReads;
-use super::shared_read::SharedRead;
-use super::users::Users;
+use crate::api::backend::users::Users;
+use crate::api::call::shared_read::SharedRead;
+use crate::api::watch_hub::log_reads::LogReads;
+use crate::api::watch_hub::policy_reads::PolicyReads;
 use crate::peer::base_entry;
 
 /// Under load, watchers get what came in this long in one response.

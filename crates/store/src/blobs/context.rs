@@ -10,9 +10,9 @@ use tidemark_log::{Index, Reader};
 
 use super::peers::{Answered, Peers, ValueReply, ValueRequest, Waiter};
 use crate::config::StoreConfig;
-use crate::deleter::FileDeleter;
-use crate::directory::StateDirectory;
-use crate::space::FreeSpace;
+use crate::files::deleter::FileDeleter;
+use crate::files::directory::StateDirectory;
+use crate::files::space::FreeSpace;
 
 /// What the blobs of all of a store's databases share.
 pub(crate) struct BlobContext {

@@ -11,8 +11,8 @@ use super::damage::Fate;
 use super::file::BlobFile;
 use super::list::{BlobRecord, VALUES, file_name};
 use super::writer::BlobWriter;
-use crate::durable;
 use crate::error::{At, StoreError};
+use crate::files::durable;
 use crate::slot::Slot;
 
 /// The list is saved, and the old slots are deleted, once those take this many bytes for each file in the

@@ -23,9 +23,9 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::peers::{put_id, take_id, take_u32, until_end};
-use crate::checksum::crc32c;
-use crate::durable;
 use crate::error::{At, StoreError};
+use crate::files::checksum::crc32c;
+use crate::files::durable;
 use crate::slot::Slot;
 use crate::varint::{numbers, put};
 

@@ -15,9 +15,9 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use super::list::{BlobRecord, SLOTS, VALUES, file_name};
-use crate::checksum::{CheckedFile, crc32c};
-use crate::durable::read_exact;
 use crate::error::{At, StoreError};
+use crate::files::checksum::{CheckedFile, crc32c};
+use crate::files::durable::read_exact;
 use crate::migration::translate_slots;
 use crate::slot::{Slot, runs, runs_within};
 

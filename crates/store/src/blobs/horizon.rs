@@ -8,7 +8,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 /// The *horizon* is the index of the oldest rows that anybody can still read: those of the last
-/// snapshot, which a crash would bring back, or those at the [floor](crate::history) of an open view.
+/// snapshot, which a crash would bring back, or those at the [floor](crate::database::history) of an open view.
 pub(crate) struct Horizon {
     snapshot: AtomicU64,
     /// How many views are open at each index.

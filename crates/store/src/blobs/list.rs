@@ -14,13 +14,14 @@ use tidemark_disk::Disk;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
-use crate::checksum::crc32c;
 use crate::error::{At, is_bad_data};
+use crate::files::checksum::crc32c;
+use crate::files::durable;
 use crate::migration::{is_slot_size, translate_list};
 use crate::parallel::fold_on_threads;
 use crate::slot::SLOT_BYTES;
 use crate::varint::numbers;
-use crate::{FileInfo, StoreError, durable};
+use crate::{FileInfo, StoreError};
 
 pub(crate) const LIST_FILE: &str = "VALUES";
 pub(super) const VALUES: &str = "values";

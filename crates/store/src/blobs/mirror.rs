@@ -44,8 +44,8 @@ use super::search::{Copies, files_in};
 use super::store::BlobStore;
 use super::survey::{KnownRows, Survey};
 use super::writer::BlobWriter;
-use crate::durable;
 use crate::error::{At, StoreError};
+use crate::files::durable;
 use crate::parallel::fold_on_threads;
 use crate::slot::{SLOT_BYTES, Slot};
 

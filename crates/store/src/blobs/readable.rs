@@ -23,8 +23,8 @@ use super::relist::list_from_files;
 use super::salvage::Salvage;
 use super::search::{Copies, SearchedFile};
 use super::writer::BlobWriter;
-use crate::durable;
 use crate::error::StoreError;
+use crate::files::durable;
 use crate::parallel::fold_in_parallel;
 use crate::slot::Slot;
 

@@ -12,9 +12,9 @@ use super::context::BlobContext;
 use super::damage::KnownDamage;
 use super::list::{BlobList, BlobRecord, FileSum, SLOTS, VALUES, file_name, number_of};
 use super::salvage::Salvage;
-use crate::checksum::crc32c;
-use crate::durable;
 use crate::error::{StoreError, twice, unless_bad};
+use crate::files::checksum::crc32c;
+use crate::files::durable;
 use crate::migration::guess_slot_bytes;
 
 /// A blob file, from its first intact value to its last.

@@ -15,9 +15,9 @@ use super::damage::Fate;
 use super::file::BlobFile;
 use super::logged::logged_value;
 use super::peers::Holding;
-use crate::checksum::crc32c;
-use crate::durable::read_exact;
 use crate::error::{StoreError, is_unreadable, twice, unless_bad};
+use crate::files::checksum::crc32c;
+use crate::files::durable::read_exact;
 use crate::slot::{Slot, id_after, id_before};
 
 /// What this node has of one value.

@@ -15,8 +15,8 @@ use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, FileSum, SLOTS, number_of};
 use super::peers::Holding;
 use super::salvage::SlotTable;
-use crate::durable;
 use crate::error::{At, StoreError, twice};
+use crate::files::durable;
 use crate::migration::guess_slot_bytes;
 use crate::slot::Slot;
 

@@ -8,8 +8,8 @@ use tidemark_log::{Reader, SealedSegment, SegmentPart};
 
 use super::buffer::Blob;
 use super::list::FileSum;
-use crate::checksum::digest;
 use crate::error::{At, StoreError};
+use crate::files::checksum::digest;
 use crate::slot::Slot;
 
 /// A segment that is linked into the state, verified and synced.

@@ -23,9 +23,9 @@ use super::list::{self, BlobList, BlobRecord};
 use super::peers::{ValueReply, ValueRequest};
 use super::repair::Repair;
 use super::tombstones::BlobTombstones;
-use crate::checksum::FileInfo;
-use crate::durable;
 use crate::error::StoreError;
+use crate::files::checksum::FileInfo;
+use crate::files::durable;
 use crate::slot::SlotChecker;
 
 /// The blobs of one database. It starts no thread: its owner calls [`Self::flush_due`] and

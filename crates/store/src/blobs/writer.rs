@@ -11,8 +11,8 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use super::list::{BlobRecord, FileSum, SLOTS, VALUES, file_name};
-use crate::checksum::digest;
 use crate::error::{At, StoreError};
+use crate::files::checksum::digest;
 use crate::slot::{SLOT_BYTES, Slot};
 
 const PIECE_BYTES: usize = 128 << 10;

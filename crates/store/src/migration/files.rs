@@ -6,9 +6,9 @@ use std::path::Path;
 use tidemark_disk::{Disk, RealDisk};
 
 use super::slots::OLD_SLOT_BYTES;
-use crate::checksum::{FileInfo, crc32c};
-use crate::durable;
 use crate::error::{At, StoreError};
+use crate::files::checksum::{FileInfo, crc32c};
+use crate::files::durable;
 use crate::varint::{numbers, put};
 
 /// The name of the blob list in version 2. Version 1 had none.

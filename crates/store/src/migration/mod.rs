@@ -7,7 +7,7 @@
 //! | Version 2 | The blob list has no sizes of slots, and the MANIFEST was appended to | [`translate_list`], [`may_have_torn_manifest`] | Opening the state writes both again |
 //! | Version 2 | Values may have been dropped for a transfer | [`settle_pruning`] | Opening the state removes the mark |
 //! | Versions 3 and 4 | A value that was damaged when its state left version 2 has kept its CRC | [`translate_slots`] | Its file is repaired or collected |
-//! | Versions 2 and 3 | A row has no hash of its value | Its check is [`NO_CHECK`](crate::slot::NO_CHECK) | The [backfill](crate::backfill) adds it while the node serves |
+//! | Versions 2 and 3 | A row has no hash of its value | Its check is [`NO_CHECK`](crate::slot::NO_CHECK) | The [backfill](crate::database::backfill) adds it while the node serves |
 //!
 //! Reading changes nothing, so `verify`, a preview and a backup's base need no conversion.
 

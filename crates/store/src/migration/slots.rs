@@ -11,9 +11,9 @@ use tidemark_disk::{Disk, File, OpenMode};
 use tidemark_kv::ValueId;
 use tidemark_mutant::mutant;
 
-use crate::checksum::crc32c;
-use crate::durable::read_exact;
 use crate::error::{is_bad_data, is_unreadable, twice};
+use crate::files::checksum::crc32c;
+use crate::files::durable::read_exact;
 use crate::slot::{NO_CHECK, SLOT_BYTES, Slot, number_of, runs};
 
 /// The size of a slot in version 2, whose check had four bytes.
@@ -127,7 +127,7 @@ mod tests {
     use tidemark_log::Index;
 
     use super::*;
-    use crate::durable;
+    use crate::files::durable;
 
     const LEN: u32 = 4096;
 

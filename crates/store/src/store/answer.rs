@@ -9,8 +9,8 @@ use tidemark_log::{Index, Reader};
 use super::Store;
 use crate::database::Database;
 use crate::error::StoreError;
-use crate::scrub::Scrub;
-use crate::snapshot::{Donors, StateReply, StateRequest, Summary, logged_entries};
+use crate::repair::scrub::Scrub;
+use crate::transfer::{Donors, StateReply, StateRequest, Summary, logged_entries};
 
 /// How long a donor waits to have applied the index that is asked for, and how often it looks.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);

@@ -10,14 +10,16 @@ use tidemark_log::{Entry, Index, Position};
 
 use super::Store;
 use crate::blobs::BlobBuffer;
+use crate::database::renumbering::Renumbering;
+use crate::database::stats::StoreStats;
+use crate::database::view::StoreView;
 use crate::error::StoreError;
 use crate::format::raise_format_file;
-use crate::loss::{KeySpan, refusal_of};
-use crate::renumbering::Renumbering;
-use crate::rocks::layout::{Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of};
-use crate::stats::StoreStats;
-use crate::unswept::Unswept;
-use crate::view::StoreView;
+use crate::repair::loss::{KeySpan, refusal_of};
+use crate::repair::unswept::Unswept;
+use crate::rows::rocks::layout::{
+    Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of,
+};
 
 impl Store {
     /// Applies the entries that follow the last one applied, all or none. It reads only to check a sweep.

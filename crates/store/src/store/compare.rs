@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use super::Store;
 use crate::StateRequest;
-use crate::compare::{Compared, Found, compare};
 use crate::database::open_rows;
+use crate::database::page::Page;
+use crate::database::view::StoreView;
 use crate::error::{At, StoreError};
 use crate::format::format_like;
-use crate::page::Page;
-use crate::rocks::link_snapshot;
-use crate::snapshot::{Donors, Search, StagedCheckpoint};
-use crate::view::StoreView;
+use crate::repair::compare::{Compared, Found, compare};
+use crate::rows::rocks::link_snapshot;
+use crate::transfer::{Donors, Search, StagedCheckpoint};
 
 /// The most that a number takes in a request.
 const LENGTH_BYTES_MAX: usize = 10;

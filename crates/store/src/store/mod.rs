@@ -18,18 +18,18 @@ use tidemark_kv::{Membership, Opening, Progress, View};
 use tidemark_log::{Index, Position};
 
 use crate::blobs::{DamageReport, Peers};
-use crate::block_cache::BlockCache;
+use crate::database::job::DatabaseJob;
+use crate::database::stats::StoreStats;
+use crate::database::view::StoreView;
 use crate::database::{Database, DatabaseFactory};
-use crate::deleter::FileDeleter;
-use crate::directory::StateDirectory;
 use crate::error::StoreError;
-use crate::job::DatabaseJob;
-use crate::rocks::layout::Batch;
-use crate::rocks::options::block_cache_bytes;
-use crate::scrub::Scrub;
-use crate::snapshot::{Checkpoints, StateReceiver};
-use crate::stats::StoreStats;
-use crate::view::StoreView;
+use crate::files::deleter::FileDeleter;
+use crate::files::directory::StateDirectory;
+use crate::repair::scrub::Scrub;
+use crate::rows::block_cache::BlockCache;
+use crate::rows::rocks::layout::Batch;
+use crate::rows::rocks::options::block_cache_bytes;
+use crate::transfer::{Checkpoints, StateReceiver};
 
 /// A node's state. One thread applies, installs and polls. Any thread may read.
 ///
@@ -56,7 +56,7 @@ pub struct Store {
     /// The file in `damaged/` that kept that database from opening, if the disk would not read it.
     unread_at_open: Option<PathBuf>,
     /// What can be read of that database, once a mend has looked at it.
-    unopened: std::sync::OnceLock<Option<crate::snapshot::Unopened>>,
+    unopened: std::sync::OnceLock<Option<crate::transfer::Unopened>>,
 }
 
 impl Drop for Store {

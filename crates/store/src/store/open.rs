@@ -12,22 +12,22 @@ use tidemark_log::{Position, Reader};
 use super::Store;
 use crate::blobs::BlobContext;
 use crate::config::StoreConfig;
+use crate::database::differences::Differences;
+use crate::database::job::DatabaseJob;
+use crate::database::stats::StoreStats;
+use crate::database::view::StoreView;
 use crate::database::{DatabaseFactory, SnapshotGuard, create_empty};
-use crate::deleter::FileDeleter;
-use crate::differences::Differences;
-use crate::directory::{Generation, StateDirectory};
 use crate::error::{At, StoreError, read_from_disk};
+use crate::files::deleter::FileDeleter;
+use crate::files::directory::{Generation, StateDirectory};
+use crate::files::space::FreeSpace;
 use crate::format::{
     FormatFileStatus, check_state_format, cluster_version_in, format_like, raise_format_file,
     write_format_file,
 };
-use crate::job::DatabaseJob;
-use crate::rocks::layout::cluster_version_of;
-use crate::rocks::options::block_cache;
-use crate::snapshot::{Checkpoints, StateReceiver, Unopened};
-use crate::space::FreeSpace;
-use crate::stats::StoreStats;
-use crate::view::StoreView;
+use crate::rows::rocks::layout::cluster_version_of;
+use crate::rows::rocks::options::block_cache;
+use crate::transfer::{Checkpoints, StateReceiver, Unopened};
 
 impl Store {
     /// Opens the state in `path`, a node's `DIR/state`. If there is none, it is empty at index 0.

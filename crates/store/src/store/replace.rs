@@ -10,16 +10,17 @@ use super::Store;
 use super::open::open_view;
 use crate::blobs::{BlobList, BlobStore, ReadBack};
 use crate::config::StoreConfig;
+use crate::database::stats::StoreStats;
 use crate::database::{ReadOnlyDatabase, create_empty};
-use crate::directory::Generation;
 use crate::error::StoreError;
+use crate::files::directory::Generation;
 use crate::format::{cluster_version_in, format_like, raise_format_file};
-use crate::rocks::options::block_cache;
-use crate::snapshot::{
-    self, Backup, Damaged, Donors, FetchPlan, Fetcher, Held, Incoming, Listing, Mending,
+use crate::rows::rocks::options::block_cache;
+use crate::transfer as snapshot;
+use crate::transfer::{
+    Backup, Damaged, Donors, FetchPlan, Fetcher, Held, Incoming, Listing, Mending,
     StagedCheckpoint, Unopened, unlisted_checkpoint,
 };
-use crate::stats::StoreStats;
 
 /// A backup asks for so many checkpoints, if its donor cannot list their values.
 const BACKUP_TRIES_MAX: usize = 3;
@@ -175,7 +176,7 @@ impl Store {
     pub fn expect_fetch(&self) -> Result<(), StoreError> {
         let (disk, path) = (self.directory.disk(), self.directory.incoming());
         disk.create_dir_all(&path).map_err(|error| StoreError::io(&path, &error))?;
-        crate::durable::sync_dir(&**disk, self.directory.root())
+        crate::files::durable::sync_dir(&**disk, self.directory.root())
     }
 
     /// Deletes what an unfinished transfer has left. It fails if a transfer is running.

@@ -2,7 +2,7 @@
 
 use super::Store;
 use crate::error::StoreError;
-use crate::snapshot::{Backup, BackupDonor, FetchPlan, copy_files};
+use crate::transfer::{Backup, BackupDonor, FetchPlan, copy_files};
 
 impl Store {
     /// Replaces an empty state by `backup`, and keeps what an interrupted try with that backup has copied.

@@ -1,4 +1,4 @@
-//! Keeps the log from dropping entries whose copies in the state may be damaged. [`crate::recheck`] says why.
+//! Keeps the log from dropping entries whose copies in the state may be damaged. [`crate::database::recheck`] says why.
 
 use std::sync::Arc;
 
@@ -6,12 +6,12 @@ use tidemark_log::{Index, Op};
 use tidemark_scheduler::Class;
 
 use super::Store;
-use crate::checksum::FileInfo;
 use crate::database::Database;
+use crate::database::recheck::BYTES_MAX;
 use crate::error::StoreError;
-use crate::recheck::BYTES_MAX;
-use crate::rocks::table_checksums;
-use crate::scrub::Scrub;
+use crate::files::checksum::FileInfo;
+use crate::repair::scrub::Scrub;
+use crate::rows::rocks::table_checksums;
 
 impl Store {
     /// If `op` trims the log, cuts it back to the entries that the state is known not to need. It must then be

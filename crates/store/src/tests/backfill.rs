@@ -5,9 +5,9 @@ use std::time::Instant;
 use super::checkpoint::fetch;
 use super::{History, Serial, files_named, flip, open, put, remove_hashes_from_rows};
 use crate::Store;
-use crate::backfill::{Backfill, take_step};
-use crate::rocks::Record;
-use crate::rocks::layout::ROW;
+use crate::database::backfill::{Backfill, take_step};
+use crate::rows::rocks::Record;
+use crate::rows::rocks::layout::ROW;
 
 fn rows_of(store: &Store) -> Vec<Record> {
     super::records_of(store, ROW)

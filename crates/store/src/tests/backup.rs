@@ -13,7 +13,7 @@ use tidemark_log::Index;
 
 use super::checkpoint::back_up;
 use super::{History, Serial, files, files_named, flip, open, put, remove_hashes_from_rows};
-use crate::checksum::crc32c;
+use crate::files::checksum::crc32c;
 use crate::{
     Backup, Donors, FetchPlan, FileInfo, ReadableState, StateReply, StateRequest, Store,
     StoreError, ValueRequest, replace_state,

@@ -6,8 +6,8 @@ use tidemark_kv::{Keys, Refusal, Table};
 
 use super::{History, Serial, contents, open, put};
 use crate::Store;
-use crate::rocks::Purpose;
-use crate::rocks::layout::{ROW, row_key};
+use crate::rows::rocks::Purpose;
+use crate::rows::rocks::layout::{ROW, row_key};
 
 fn with_one_row() -> (TempDir, Store, Serial) {
     let (dir, mut model) = (TempDir::new().unwrap(), Serial::default());

@@ -9,7 +9,7 @@ use tidemark_kv::testing::put;
 use tidemark_log::Index;
 
 use super::{History, Serial, copy, eventually, files, files_named, open};
-use crate::checksum::crc32c;
+use crate::files::checksum::crc32c;
 use crate::{
     Backup, FetchPlan, FileInfo, Incoming, Listing, PIECE_BYTES, StagedCheckpoint, StateReply,
     StateRequest, Store,

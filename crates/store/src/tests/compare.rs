@@ -6,7 +6,7 @@ use tidemark_kv::{Keys, Refusal, Span, Table};
 use tidemark_log::Index;
 
 use super::{History, open, remove_hashes_from_rows};
-use crate::rocks::layout::{Batch, row_key};
+use crate::rows::rocks::layout::{Batch, row_key};
 use crate::{Compared, FIRST_ROW, FetchPlan, Store};
 
 pub(super) fn key(number: usize) -> Vec<u8> {

@@ -89,7 +89,7 @@ fn a_flipped_offset_does_not_lead_to_another_value_that_ends_with_its_own_crc() 
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     for number in 0..200 {
         let mut value = vec![number; 252];
-        value.extend(crate::checksum::crc32c(&value).to_le_bytes());
+        value.extend(crate::files::checksum::crc32c(&value).to_le_bytes());
         model.run(&put(format!("key{number:03}"), value)).unwrap();
     }
     let store = open(dir.path());
@@ -109,7 +109,7 @@ fn a_misdirected_write_of_values_that_end_with_their_own_crc_is_found_by_a_read_
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     for number in 0..200 {
         let mut value = vec![number; 252];
-        value.extend(crate::checksum::crc32c(&value).to_le_bytes());
+        value.extend(crate::files::checksum::crc32c(&value).to_le_bytes());
         model.run(&put(format!("key{number:03}"), value)).unwrap();
     }
     let store = open(dir.path());

@@ -10,7 +10,7 @@ use tidemark_kv::{
 use tidemark_log::Index;
 
 use super::history::{open, raise_floor};
-use crate::rocks::layout::LIST;
+use crate::rows::rocks::layout::LIST;
 use crate::{Store, StoreView};
 
 fn key(rng: &mut Rng) -> String {
@@ -189,7 +189,7 @@ fn a_pass_of_the_scrub_corrects_a_wrong_count() {
 
 #[test]
 fn the_counts_of_version_0_1_are_not_believed() {
-    use crate::rocks::layout::{Batch, COUNTS_KEY, PROGRESS_KEY};
+    use crate::rows::rocks::layout::{Batch, COUNTS_KEY, PROGRESS_KEY};
     let dir = tempfile::tempdir().unwrap();
     let store = with_a_healed_row(dir.path());
     let (view, mut batch) = (store.view(), Batch::default());

@@ -11,7 +11,7 @@ use tidemark_log::Index;
 
 use super::compare::{key, lose, refused, tamper};
 use super::{History, Requests, Serial, open, put};
-use crate::rocks::layout::row_key;
+use crate::rows::rocks::layout::row_key;
 use crate::{Donors, FetchPlan, StateReply, StateRequest, Store, StoreConfig};
 
 const KEYS: usize = 300;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use super::{Serial, files_named, put};
-use crate::{Store, StoreConfig, warming};
+use crate::rows::warming;
+use crate::{Store, StoreConfig};
 
 /// A state whose tables take some 40 MB.
 fn filled(path: &std::path::Path, config: &StoreConfig) -> Store {

@@ -11,8 +11,8 @@ use tidemark_kv::{History as _, MemoryState, Refusal, Request, Response, View, r
 use tidemark_log::{Index, Position, Term};
 
 use super::History;
-use crate::rocks::layout::LIST;
-use crate::rocks::undo_record::UNDO;
+use crate::rows::rocks::layout::LIST;
+use crate::rows::rocks::undo_record::UNDO;
 use crate::{FetchPlan, Store, StoreConfig, StoreView};
 
 pub(super) fn open(path: &Path) -> Store {

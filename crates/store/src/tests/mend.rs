@@ -259,7 +259,8 @@ fn unopened(entries: &[Entry], tables: usize, flips: &[(usize, u64)]) -> Member 
     let tables = files_named(&path, ".sst");
     let size = |table: usize| fs::metadata(&tables[table]).unwrap().len();
     for &(table, percent) in flips {
-        let bytes = crate::rocks::records_bytes_of(&tables[table], size(table)).unwrap().unwrap();
+        let bytes =
+            crate::rows::rocks::records_bytes_of(&tables[table], size(table)).unwrap().unwrap();
         flip(&tables[table], (bytes - 1) * percent / 100);
     }
     flip(&tables[0], size(0) - 1);

@@ -33,8 +33,8 @@ use tidemark_kv::testing::{Requests, Serial, contents, everything, put};
 use tidemark_kv::{MemoryState, View};
 use tidemark_log::Entry;
 
-use crate::rocks::layout::{Batch, ROW};
-use crate::rocks::{Purpose, Record};
+use crate::rows::rocks::layout::{Batch, ROW};
+use crate::rows::rocks::{Purpose, Record};
 use crate::{Store, StoreConfig};
 
 /// What the store's tests need from the serial model.

@@ -18,8 +18,8 @@ use super::{
     History, Serial, contents, copy, files, files_named, flip, make_unreachable, open, put,
     remove_hashes_from_rows,
 };
-use crate::rocks::layout::Batch;
-use crate::rocks::{Records, SalvagedRecords};
+use crate::rows::rocks::layout::Batch;
+use crate::rows::rocks::{Records, SalvagedRecords};
 use crate::{KeySpan, ReadableState, replace_state, verify_state};
 
 const KEYS: u32 = 3000;

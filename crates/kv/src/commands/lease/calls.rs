@@ -11,14 +11,14 @@ use tidemark_formats::ClusterVersion;
 
 use super::clock::{self, Clock};
 use super::rows::{Lease, check_open};
-use crate::attachments::{Named, OfLease};
 use crate::auth::Use;
-use crate::budget::{ByteBudget, RESPONSE_BYTES_MAX};
 use crate::commands::{Access, Kind, Right, Rows};
-use crate::keys::Keys;
 use crate::refusal::Refusal;
-use crate::span::Span;
-use crate::table::Table;
+use crate::rows::attachments::{Named, OfLease};
+use crate::rows::budget::{ByteBudget, RESPONSE_BYTES_MAX};
+use crate::rows::keys::Keys;
+use crate::rows::span::Span;
+use crate::rows::table::Table;
 
 /// etcd's bounds on a TTL, at its default election timeout. A lower one is raised.
 const TTL_SECONDS_MIN: i64 = 2;

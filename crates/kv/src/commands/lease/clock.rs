@@ -13,10 +13,10 @@ use tidemark_mutant::mutant;
 
 use crate::commands::{Access, Kind, Rows};
 use crate::context::LeaderTime;
-use crate::keys::Keys;
 use crate::refusal::Refusal;
-use crate::span::Span;
-use crate::table::Table;
+use crate::rows::keys::Keys;
+use crate::rows::span::Span;
+use crate::rows::table::Table;
 
 pub(super) const KEY: &[u8] = b"lease-clock";
 /// What a command that reads the clock needs.

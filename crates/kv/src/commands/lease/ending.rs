@@ -11,15 +11,15 @@ use tidemark_mutant::mutant;
 use super::clock::{self, Clock};
 use super::hiding::{hide_keys, may_hide};
 use super::rows::{Lease, deadline_key, lease_key};
-use crate::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::auth::Use;
-use crate::budget::ByteBudget;
 use crate::commands::{Access, Kind, Right, Rows};
-use crate::effect::{Effect, remove_key};
-use crate::keys::{Keys, is_long, scan_while};
 use crate::refusal::Refusal;
-use crate::span::Span;
-use crate::table::Table;
+use crate::rows::attachments::{Named, attached_key, is_of_hidden_key};
+use crate::rows::budget::ByteBudget;
+use crate::rows::effect::{Effect, remove_key};
+use crate::rows::keys::{Keys, is_long, scan_while};
+use crate::rows::span::Span;
+use crate::rows::table::Table;
 
 /// How much of an entry the deletions of one lease's keys may take.
 const DELETION_BYTES_MAX: usize = 1792 << 10;

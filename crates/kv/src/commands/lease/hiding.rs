@@ -4,13 +4,13 @@ use bytes::Bytes;
 use prost::Message;
 use tidemark_formats::ClusterVersion;
 
-use crate::attachments::{Named, attached_key, is_of_hidden_key};
-use crate::clears::{Clear, NAME_PREFIX};
 use crate::commands::Rows;
 use crate::context::Context;
-use crate::keys::{Keys, scan_while};
 use crate::refusal::Refusal;
-use crate::table::Table;
+use crate::rows::attachments::{Named, attached_key, is_of_hidden_key};
+use crate::rows::clears::{Clear, NAME_PREFIX};
+use crate::rows::keys::{Keys, scan_while};
+use crate::rows::table::Table;
 
 /// The search for a lease's last key is given up after so many. Clients that keep taking keys would spoil a longer draft.
 const COUNTED_MAX: i64 = 100_000;

@@ -14,8 +14,8 @@ use prost::Message;
 use super::calls::TTL_SECONDS_MAX;
 use super::clock::{self, Clock};
 use super::rows::{Lease, deadline_key, lease_key};
-use crate::keys::Row;
-use crate::table::Table;
+use crate::rows::keys::Row;
+use crate::rows::table::Table;
 
 /// A row to set: its table, its key and its value.
 type NewRow = (Table, Bytes, Bytes);

@@ -6,10 +6,10 @@ use tidemark_mutant::mutant;
 
 use super::clock::{Clock, GRACE_MILLIS};
 use crate::commands::Rows;
-use crate::effect::Effect;
-use crate::keys::Keys;
 use crate::refusal::Refusal;
-use crate::table::Table;
+use crate::rows::effect::Effect;
+use crate::rows::keys::Keys;
+use crate::rows::table::Table;
 
 /// A row of `Leases`.
 #[derive(Clone, Copy, Message)]

@@ -14,10 +14,10 @@ use crate::auth::rows::{
 };
 use crate::auth::{Token, verifier};
 use crate::commands::kind::{Access, Kind, Right, Rows};
-use crate::keys::Keys;
 use crate::refusal::{NAME_BYTES_MAX, Refusal};
-use crate::span::Span;
-use crate::table::Table;
+use crate::rows::keys::Keys;
+use crate::rows::span::Span;
+use crate::rows::table::Table;
 
 /// How many hashes one entry replaces.
 const REPLACED_MAX: usize = 128;

@@ -3,10 +3,10 @@
 use prost::Message;
 
 use crate::auth::rows::{ROLE_PREFIX, RoleRow, SETTINGS_KEY, Settings, USER_PREFIX, UserRow};
-use crate::keys::Keys;
 use crate::refusal::Refusal;
-use crate::span::Span;
-use crate::table::Table;
+use crate::rows::keys::Keys;
+use crate::rows::span::Span;
+use crate::rows::table::Table;
 
 pub(super) const SETTINGS: (Table, Span<'static>) = (Table::Auth, Span::Key(SETTINGS_KEY));
 

@@ -13,10 +13,10 @@ use super::named::{SETTINGS, name_in, role, role_key, row, settings, user, user_
 use crate::auth::Policy;
 use crate::auth::rows::{ROLES, ROOT, USERS};
 use crate::commands::kind::{Access, Kind, Right, Rows};
-use crate::keys::Keys;
 use crate::refusal::Refusal;
-use crate::span::Span;
-use crate::table::Table;
+use crate::rows::keys::Keys;
+use crate::rows::span::Span;
+use crate::rows::table::Table;
 
 /// etcd's `Auth.AuthStatus`. It is linearizable if its principal is [confirmed](crate::auth::Principal::confirmed).
 #[derive(Clone, PartialEq, Message)]

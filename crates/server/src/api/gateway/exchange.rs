@@ -22,7 +22,8 @@ use super::routes;
 use crate::api::budget::{Charge, Pool};
 use crate::api::call::Outgoing;
 use crate::api::dispatch::Dispatcher;
-use crate::api::{probes, route};
+use crate::api::dispatch::route;
+use crate::api::probes;
 use crate::observe::metrics::Cause;
 
 /// What a request costs beside its gRPC call: its task, its streams, and a reply on its way over the bridge.

@@ -17,8 +17,8 @@ use super::exchange::Exchange;
 use super::response::{Parts, json_head};
 use super::thread::Gateway;
 use crate::api::call::Outgoing;
+use crate::api::call::inbox::Inbox;
 use crate::api::dispatch::{Dispatcher, Receiving};
-use crate::api::inbox::Inbox;
 
 /// Whether a request has neither the path of one of etcd's gRPC methods nor gRPC's content type.
 pub(in crate::api) fn is_for_gateway(request: &Request<RecvStream>) -> bool {

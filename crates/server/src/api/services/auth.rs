@@ -12,14 +12,15 @@ use tidemark_kv::auth::{Principal, verifier};
 use tidemark_kv::users::{Action, Change, GetLogin, GetRole, GetStatus, GetUser, ListNames, Login};
 use tidemark_kv::{Command, Refusal, Request};
 
-use crate::api::audience::{Audience, by_majority};
 use crate::api::call::Call;
-use crate::api::handler::Handler;
-use crate::api::passwords::Attempt;
-use crate::api::requester::{Requester, issue_token};
+use crate::api::call::requester::{Requester, issue_token};
+use crate::api::call::{audit, decode};
+use crate::api::login::audience::{Audience, by_majority};
+use crate::api::login::passwords::Attempt;
+use crate::api::login::verifiers;
 use crate::api::service::Service;
+use crate::api::services::handler::Handler;
 use crate::api::services::kv::timeout_of;
-use crate::api::{audit, decode, verifiers};
 
 /// A role that is deleted in steps is revoked from so many users between two tries.
 const REVOCATIONS_PER_TRY: usize = 64;

@@ -7,9 +7,9 @@ use tidemark_core::{CALL_TICKS_MAX, Failure, MemberError, Operation};
 use tidemark_etcd::{method, pb};
 use tidemark_replica::{Change, DiskId};
 
-use crate::api::handler::Handler;
-use crate::api::requester::Requester;
+use crate::api::call::requester::Requester;
 use crate::api::service::Service;
+use crate::api::services::handler::Handler;
 use crate::config::Address;
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {

@@ -9,10 +9,10 @@ use std::time::Duration;
 use tidemark_core::Failure;
 use tidemark_etcd::method;
 
+use crate::api::call::decode;
 use crate::api::call::{Call, Replies, shutting_down};
-use crate::api::decode;
-use crate::api::handler::Handler;
 use crate::api::service::Service;
+use crate::api::services::handler::Handler;
 
 /// How often a `Watch` looks for a change.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);

@@ -13,8 +13,8 @@ use tidemark_etcd::method;
 use tidemark_etcd::pb::LeaseGrantRequest;
 use tidemark_kv::{Command, Record, Request, WriteMethod};
 
+use crate::api::call::decode;
 use crate::api::call::{Call, FRAME_BYTES_MAX};
-use crate::api::decode;
 use crate::api::service::Service;
 use crate::gate::{Gate, Gates};
 

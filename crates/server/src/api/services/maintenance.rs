@@ -9,11 +9,11 @@ use tidemark_etcd::pb::alarm_request::AlarmAction;
 use tidemark_etcd::{method, pb};
 use tidemark_replica::DiskId;
 
-use crate::api::handler::Handler;
-use crate::api::hash;
+use crate::api::call::requester::Requester;
 use crate::api::own::Empty;
-use crate::api::requester::Requester;
 use crate::api::service::Service;
+use crate::api::services::handler::Handler;
+use crate::api::services::hash;
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
 ///

@@ -3,12 +3,17 @@
 //! To add a service, give it a file here and a line in `route`.
 
 pub(super) mod auth;
+pub(in crate::api) mod backup;
 pub(super) mod cluster;
+pub(in crate::api) mod handler;
+pub(in crate::api) mod hash;
 pub(super) mod health;
 pub(super) mod kv;
+pub(in crate::api) mod leaderless;
 pub(super) mod lease;
 pub(super) mod locks;
 pub(super) mod maintenance;
 pub(super) mod node;
 pub(super) mod upgrade;
 pub(super) mod vouch;
+pub mod watch;

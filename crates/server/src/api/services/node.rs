@@ -7,11 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidemark_core::{Failure, Operation, Reply};
 
 use crate::api::backend::Backend;
-use crate::api::caller::Terms;
-use crate::api::handler::Handler;
-use crate::api::requester::Requester;
+use crate::api::call::audit;
+use crate::api::call::caller::Terms;
+use crate::api::call::requester::Requester;
+use crate::api::own;
 use crate::api::service::Service;
-use crate::api::{audit, backup, own};
+use crate::api::services::backup;
+use crate::api::services::handler::Handler;
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     Some(match path {

@@ -6,10 +6,10 @@ use tidemark_core::{Failure, Operation};
 use tidemark_replica::{Change, ClusterVersion};
 
 use crate::api::backend::Backend;
-use crate::api::handler::Handler;
+use crate::api::call::requester::Requester;
 use crate::api::own::{Empty, FINISH_UPGRADE, FinishUpgradeReply};
-use crate::api::requester::Requester;
 use crate::api::service::Service;
+use crate::api::services::handler::Handler;
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     (path == FINISH_UPGRADE).then(|| Handler::unary_for(finish).changing_cluster())

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use tidemark_core::{Failure, Operation};
 use tidemark_replica::ProcessTag;
 
-use crate::api::handler::Handler;
+use crate::api::call::requester::Requester;
 use crate::api::own::{Empty, VOUCH, VouchRequest};
-use crate::api::requester::Requester;
 use crate::api::service::Service;
+use crate::api::services::handler::Handler;
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     (path == VOUCH).then(|| Handler::unary_for(vouch).for_operators().taking_effect())

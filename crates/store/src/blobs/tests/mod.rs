@@ -21,10 +21,10 @@ use tidemark_kv::{Content, Keys, MemoryState, Meta, Span, Table, ValueId, View, 
 use tidemark_log::{Config, Entry, Index, Log, Op, SteppedLog};
 
 use super::{BlobBuffer, BlobContext, BlobList, BlobRead, BlobStore, BlobTombstones, is_blob};
-use crate::checksum::CheckedFile;
 use crate::config::StoreConfig;
-use crate::directory::StateDirectory;
 use crate::error::StoreError;
+use crate::files::checksum::CheckedFile;
+use crate::files::directory::StateDirectory;
 
 const DATABASE: &str = "/state/db";
 const ROUNDS: usize = 6;

@@ -22,9 +22,9 @@ use crate::blobs::salvage::Salvage;
 use crate::blobs::{
     Answered, BlobRead, BlobStore, DamageReport, Holding, Peers, ValueReply, ValueRequest, Waiter,
 };
-use crate::checksum::CheckedFile;
 use crate::config::StoreConfig;
 use crate::error::StoreError;
+use crate::files::checksum::CheckedFile;
 use crate::migration::{OLD_SLOT_BYTES, crc};
 use crate::slot::{SLOT_BYTES, Slot};
 
@@ -558,7 +558,7 @@ fn a_rewrite_that_finds_no_room_leaves_nothing_behind_and_is_tried_again() {
 
 #[test]
 fn the_room_for_a_rewrite_allows_for_the_slots_of_the_shortest_blobs() {
-    let (space, free_bytes) = (crate::space::FreeSpace::default(), 8 << 20);
+    let (space, free_bytes) = (crate::files::space::FreeSpace::default(), 8 << 20);
     space.set(free_bytes, true);
     let blobs = space.room_bytes().unwrap() / 129;
     assert!(space.fits(blobs * (129 + SLOT_BYTES as u64)));
@@ -942,8 +942,9 @@ impl BlobStore {
                 Slot::with_check(slot.id, slot.offset, slot.len, check).encode(&mut bytes);
                 bytes.truncate(bytes.len() - SLOT_BYTES + slot_bytes);
             }
-            crate::durable::write(disk, file.slots_path(), &bytes).unwrap();
-            let slots = FileSum { size: bytes.len() as u64, crc: crate::checksum::crc32c(&bytes) };
+            crate::files::durable::write(disk, file.slots_path(), &bytes).unwrap();
+            let slots =
+                FileSum { size: bytes.len() as u64, crc: crate::files::checksum::crc32c(&bytes) };
             let record = BlobRecord { slots, slot_bytes, ..file.record() };
             catalog.replace_files(at..at + 1, Index(0), || Some(record));
         }

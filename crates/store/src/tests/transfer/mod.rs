@@ -30,7 +30,7 @@ use tidemark_kv::{MemoryState, Refusal, Request, Response, View, read};
 use tidemark_log::Index;
 
 use super::{History, Serial, contents, eventually, files, files_named, flip, put};
-use crate::checksum::crc32c;
+use crate::files::checksum::crc32c;
 use crate::{
     Answered, Donors, FetchPlan, Holding, Peers, StagedCheckpoint, StateReply, StateRequest, Store,
     StoreConfig, StoreError, ValueReply, ValueRequest, Waiter,

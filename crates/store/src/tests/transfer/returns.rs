@@ -6,8 +6,8 @@ use tidemark_kv::Table;
 use super::updates::{delete, put_keys, shared_records, shared_records_in, update};
 use super::*;
 use crate::database::open_rows;
-use crate::rocks::layout::{Batch, row_key};
-use crate::rocks::options::block_cache;
+use crate::rows::rocks::layout::{Batch, row_key};
+use crate::rows::rocks::options::block_cache;
 use crate::varint;
 
 /// A value of this length lies in its row, so no check of the blobs notices if that row is wrong.

@@ -8,8 +8,8 @@ use tidemark_kv::testing::Requests;
 
 use super::*;
 use crate::RowReply;
-use crate::rocks::layout::{BACKFILL_KEY, Batch, SHARED_KEYS};
-use crate::rocks::{Record, Records};
+use crate::rows::rocks::layout::{BACKFILL_KEY, Batch, SHARED_KEYS};
+use crate::rows::rocks::{Record, Records};
 
 const KEYS: usize = 20_000;
 
@@ -218,7 +218,7 @@ fn no_flipped_bit_in_the_changes_or_a_sketch_gets_a_wrong_state_installed() {
         });
         if let Ok(staged) = cluster.fetch(0, &wire) {
             let config = config();
-            let cache = crate::rocks::options::block_cache(&config);
+            let cache = crate::rows::rocks::options::block_cache(&config);
             let db = crate::database::open_rows(&staged.files, &config, &cache).unwrap();
             assert!(shared_records_in(&db) == shared_records(&cluster.nodes[1]), "bit {bit}");
         }

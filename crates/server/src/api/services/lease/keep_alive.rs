@@ -14,10 +14,11 @@ use tidemark_etcd::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
 use tidemark_kv::Refusal;
 
 use crate::api::budget::{Account, Charge, Pool};
+use crate::api::call::requester::Requester;
 use crate::api::call::{Call, Replies, Requests, shutting_down};
-use crate::api::requester::Requester;
+use crate::api::call::{audit, decode};
 use crate::api::service::Service;
-use crate::api::{audit, decode, leaderless};
+use crate::api::services::leaderless;
 
 /// The memory that an open renewal takes. Its reply takes less.
 const RENEWAL_BYTES: usize = 256;

@@ -6,7 +6,7 @@ mod revoke;
 
 use tidemark_etcd::method;
 
-use crate::api::handler::Handler;
+use crate::api::services::handler::Handler;
 
 pub(in crate::api) fn method(path: &str, needs_leader: bool) -> Option<Handler> {
     Some(match path {

@@ -14,9 +14,9 @@ use tidemark_kv::{Command, Refusal, Span};
 
 use crate::api::backend::Backend;
 use crate::api::call::Call;
-use crate::api::requester::Requester;
+use crate::api::call::requester::Requester;
+use crate::api::call::{audit, decode};
 use crate::api::service::Service;
-use crate::api::{audit, decode};
 
 /// The pause while no further keys can be hidden.
 const SWEEP_PAUSE: Duration = Duration::from_millis(100);

@@ -11,7 +11,7 @@ use tidemark_etcd::lock::{LockRequest, LockResponse, UnlockRequest, UnlockRespon
 use tidemark_etcd::{method, pb};
 
 use self::session::{Session, handler};
-use crate::api::handler::Handler;
+use crate::api::services::handler::Handler;
 
 pub(in crate::api) fn method(head: &Parts, needs_leader: bool) -> Option<Handler> {
     Some(match head.uri.path() {

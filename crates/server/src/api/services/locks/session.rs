@@ -21,13 +21,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::api::backend::Backend;
 use crate::api::budget::{Charge, Pool};
+use crate::api::call::caller::{Terms, encoded, mismatched_reply};
+use crate::api::call::decode;
+use crate::api::call::requester::Requester;
 use crate::api::call::{Replies, shutting_down};
-use crate::api::caller::{Terms, encoded, mismatched_reply};
-use crate::api::handler::Handler;
-use crate::api::requester::Requester;
 use crate::api::service::Service;
+use crate::api::services::handler::Handler;
 use crate::api::services::kv::timeout_of;
-use crate::api::{decode, leaderless};
+use crate::api::services::leaderless;
 
 /// What a call's task takes while it waits.
 const SESSION_BYTES: usize = 3 << 10;

@@ -5,7 +5,7 @@ use tidemark_kv::History as _;
 use super::super::*;
 use super::{KEYS, Run};
 use crate::blobs::{BlobContext, BlobStore};
-use crate::rocks::layout::ROW;
+use crate::rows::rocks::layout::ROW;
 use crate::tests::checkpoint::{back_up, receive};
 use crate::tests::{open, records_of};
 use crate::{ReadableState, replace_state};

@@ -1,0 +1,13 @@
+//! Rows and their tables: how they are named, changed and read, and what reading them costs.
+
+pub(crate) mod attachments;
+pub(crate) mod budget;
+pub(crate) mod clears;
+pub(crate) mod effect;
+pub(crate) mod key_set;
+pub(crate) mod keys;
+pub(crate) mod meter;
+pub(crate) mod metered;
+pub(crate) mod span;
+pub(crate) mod table;
+pub(crate) mod visible;

@@ -1,0 +1,98 @@
+//! A watcher needs the right to read its keys, for as long as it lasts. Nobody may read a missing span.
+
+use futures_util::FutureExt;
+use tidemark_core::Failure;
+use tidemark_core::watch::{Hub, StreamId, watched_by};
+use tidemark_etcd::pb::WatchCreateRequest;
+use tidemark_kv::auth::{Policy, Use};
+use tidemark_kv::{Refusal, Span};
+
+use super::proxy::ProxySigns;
+use crate::api::call::audit;
+use crate::api::call::requester::{Requester, login_ended};
+
+/// What a refusal in the form of "compacted" names.
+pub(super) const FIRST_REVISION: i64 = 1;
+
+/// The rights of one stream.
+pub(super) struct Rights {
+    requester: Requester,
+    /// The [changes](Policy::changes) of the last policy that allowed all its watchers.
+    checked: u64,
+    signs: ProxySigns,
+}
+
+impl Rights {
+    pub fn new(requester: Requester, signs: ProxySigns) -> Self {
+        Self { requester, checked: 0, signs }
+    }
+
+    /// Ends the stream at a new watcher, if its token has expired. Stock clients then log in again.
+    ///
+    /// Until then its watchers go on, as in etcd. The gRPC proxy cannot log in, and would not tell its clients of the end.
+    pub fn check_login(&self) -> Result<(), Failure> {
+        self.requester.expired().now_or_never().map_or(Ok(()), Err)
+    }
+
+    /// Why a new watcher is refused.
+    pub fn objection(&self, policy: &Policy, request: &WatchCreateRequest) -> Option<Failure> {
+        let why = Failure::from(self.check(policy, watched_by(request)).err()?);
+        audit::note_failure(&self.requester, format_args!("Watch {}", watched_by(request)), &why);
+        Some(why)
+    }
+
+    /// Notes what a new watcher shows of its client.
+    pub fn identify_client(&mut self, request: &WatchCreateRequest) {
+        self.signs.note(request);
+    }
+
+    /// Whether a refusal takes the form of "compacted", which alone the proxy passes on.
+    ///
+    /// While users are off, only a missing span is refused. A watcher that the proxy resumes there began before the
+    /// rescue, so its history is indeed gone.
+    pub fn refuses_as_compacted(&self, policy: &Policy, is_history_gone: bool) -> bool {
+        self.signs.may_be_proxy() && (policy.is_on() || is_history_gone)
+    }
+
+    /// A refusal that etcd lacks must end the stream, unless its client notices a refused watcher: see `Hub::create`.
+    /// Go's does, and would not resume the stream's other watchers.
+    pub fn refusal_ends_stream(&self, why: &Failure) -> bool {
+        *why == Refusal::RowsMissing.into() && !self.signs.is_go
+    }
+
+    /// Ends the stream if any watcher has lost its right. If others have not, or its client may be the proxy, it ends as
+    /// `UNAVAILABLE`. Stock clients then resume each watcher, and only those without the right are refused.
+    pub fn confirm(&mut self, policy: &Policy, hub: &Hub, stream: StreamId) -> Result<(), Failure> {
+        if std::mem::replace(&mut self.checked, policy.changes()) == policy.changes() {
+            return Ok(());
+        }
+        let verdicts = || hub.watched(stream).map(|span| self.check(policy, span));
+        match verdicts().find_map(Result::err) {
+            None => Ok(()),
+            Some(_) if verdicts().any(|it| it.is_ok()) => {
+                Err(Failure::Unavailable("a watch of this stream has lost its right".to_owned()))
+            }
+            Some(Refusal::InvalidToken) => Err(login_ended()),
+            Some(refusal) if self.signs.may_be_proxy() => {
+                Err(Failure::Unavailable(refusal.to_string()))
+            }
+            Some(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// The error that ends the stream. The proxy would drop that of a removed node, so it is told to resume elsewhere.
+    pub fn ending(&self, why: Failure) -> Failure {
+        match why {
+            Failure::Rejected(words) if self.signs.may_be_proxy() => Failure::Unavailable(words),
+            why => why,
+        }
+    }
+
+    fn check(&self, policy: &Policy, span: Span<'_>) -> Result<(), Refusal> {
+        let holder = policy.identify(self.requester.principal())?;
+        if !holder.may(Use::Read, span) {
+            return Err(Refusal::PermissionDenied);
+        }
+        if policy.missing_spans().overlap(span) { Err(Refusal::RowsMissing) } else { Ok(()) }
+    }
+}

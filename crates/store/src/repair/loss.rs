@@ -1,0 +1,127 @@
+//! Names what a [rescue](crate::repair::readable) has lost. A recovery, a backup and a restore all take the names from here.
+//!
+//! - A [`LostValue`] has its row. A read of that key fails, so nobody is misled.
+//! - In a [`KeySpan`], rows could not be read. A key there may be missing, may have an older value, or may
+//!   be back although it was deleted. An operator has to accept that, and the new cluster [refuses](MissingSpans) to read there.
+
+use std::fmt;
+
+use bytes::Bytes;
+use prost::Message;
+use tidemark_kv::{Content, Meta, MissingSpans, Span, Table, ValueId, Write};
+use tidemark_log::Index;
+
+use crate::error::{At, StoreError};
+use crate::rows::rocks::Records;
+use crate::rows::rocks::layout;
+use crate::rows::rocks::layout::{Gap, ROW, may_hold_rows_of};
+
+/// A key whose row is intact, and whose value cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostValue {
+    /// The key.
+    pub key: Bytes,
+    /// The revision that put the value.
+    pub revision: Index,
+}
+
+/// Keys among which some rows could not be read. Both ends belong to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeySpan {
+    /// It is empty if the span has no lower end.
+    pub first: Bytes,
+    /// It is `None` if the span has no upper end.
+    pub last: Option<Bytes>,
+    /// Whether all that may be lost is the row of a large delete, whose keys are then back, or the list of earlier spans.
+    pub is_for_large_deletes: bool,
+}
+
+impl KeySpan {
+    /// Whether `key` is in it.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.first <= *key && self.last.as_ref().is_none_or(|last| *last >= *key)
+    }
+
+    /// The spans outside which every key is right, although the records in `gaps` are lost.
+    ///
+    /// A voyage is deleted, and the one row that hides its keys is lost before they are swept. They are back, far from
+    /// that gap, and nothing says which they are. So that gap's span has all keys.
+    pub(crate) fn all_of(gaps: &[Gap]) -> Vec<Self> {
+        let key = |record: &[u8]| record.strip_prefix(&[ROW]).map(Bytes::copy_from_slice);
+        let of_keys =
+            gaps.iter().filter(|gap| may_hold_rows_of(Table::Keys, gap)).map(|(first, last)| {
+                Self {
+                    first: key(first).unwrap_or_default(),
+                    last: key(last),
+                    is_for_large_deletes: false,
+                }
+            });
+        let may_lack_clears = gaps.iter().any(layout::may_hold_clears);
+        let all_keys = Self { first: Bytes::new(), last: None, is_for_large_deletes: true };
+        of_keys.chain(may_lack_clears.then_some(all_keys)).collect()
+    }
+}
+
+/// The gaps of the state that these records were rescued from.
+pub(crate) fn recorded_gaps(records: &dyn Records) -> Result<Vec<Gap>, StoreError> {
+    let gaps = records.find(layout::GAPS_KEY)?;
+    Ok(gaps.as_deref().and_then(layout::decode_gaps).unwrap_or_default())
+}
+
+/// The spans that the cluster of these records refuses, since nobody has released them after an earlier rescue.
+pub(crate) fn unreleased_spans(records: &dyn Records) -> Result<Vec<KeySpan>, StoreError> {
+    let [key, _] = layout::span_list_keys();
+    let found = match records.as_db() {
+        Some(db) => db.get(&key).at(records.path())?.map(Box::from),
+        None => records.find(&key)?,
+    };
+    let Some(record) = found.map(|value| (key, value)) else { return Ok(Vec::new()) };
+    let with_both_ends = |span: Span<'_>| {
+        let last = match span {
+            Span::Key(key) => Some(key),
+            Span::Between(_, end) => Some(end.strip_suffix(b"\0").unwrap_or(end)),
+            Span::From(_) => None,
+        };
+        let first = Bytes::copy_from_slice(span.start());
+        KeySpan { first, last: last.map(Bytes::copy_from_slice), is_for_large_deletes: false }
+    };
+    Ok(MissingSpans::of_row(records.row(&record)?.value).iter().map(with_both_ends).collect())
+}
+
+/// The write by which the entry at `index` adds the keys of `gaps` to the spans that are refused `already`.
+pub(crate) fn refusal_of(gaps: &[Gap], already: &MissingSpans, index: Index) -> Option<Write> {
+    let ends = |span: KeySpan| (span.first, [&span.last.unwrap_or_default()[..], b"\0"].concat());
+    let ends: Vec<_> = KeySpan::all_of(gaps).into_iter().map(ends).collect();
+    let spans: MissingSpans =
+        ends.iter().map(|(key, end)| Span::new(key, end)).chain(already.iter()).collect();
+    let ((table, key), value) = (MissingSpans::ROW, Bytes::from(spans.encode_to_vec()));
+    let meta = Meta::of_value(ValueId { index, ordinal: 0 }, value.len());
+    let content = Content { meta, value, blob_check: None };
+    (!ends.is_empty()).then(|| Write::Row(table, key.into(), Some(content)))
+}
+
+impl fmt::Display for LostValue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{}\", of revision {}", self.key.escape_ascii(), self.revision)
+    }
+}
+
+impl fmt::Display for KeySpan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_for_large_deletes {
+            return write!(
+                f,
+                "all keys, but only in that those of a large delete which was still being swept may be back, \
+                 and that any unreleased spans of an earlier rescue may no longer be listed"
+            );
+        }
+        match &self.first[..] {
+            [] => write!(f, "from the first key")?,
+            first => write!(f, "from \"{}\"", first.escape_ascii())?,
+        }
+        match &self.last {
+            None => write!(f, " through the last key"),
+            Some(last) => write!(f, " through \"{}\"", last.escape_ascii()),
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Turns a copy of the receiver's own rows, the *base*, into those of a donor's checkpoint.
+//!
+//! Both ends read all of their rows, a range at a time and on several threads. Only the [changes](super::changes)
+//! are sent. One rule makes the result right: *a range is written only once the records that it will then hold
+//! add up to the donor's hash of that range.* The ranges cover every record that members share, the position
+//! among them. So nothing is assumed of the base. If it is damaged, or of another history, the update fails.
+
+use std::collections::HashSet;
+use std::ops::{ControlFlow, Range};
+
+use tidemark_log::Index;
+use tidemark_mutant::mutant;
+use tidemark_scheduler::Class;
+
+use super::changes::{Changes, RECORDS_MAX, RowReply, RowRequest};
+use super::donors::{Session, unexpected};
+use super::sketch;
+use crate::blobs::{Slot, Tally};
+use crate::config::StoreConfig;
+use crate::error::StoreError;
+use crate::parallel::fold_in_parallel;
+use crate::rows::rocks::Rocks;
+use crate::rows::rocks::layout::{Batch, SHARED_KEYS, decode_row_and_check};
+use crate::rows::rocks::scan::{KeyRange, blob_of, scan, split_at_tables};
+
+/// One try to update a base.
+pub(super) struct Update<'a> {
+    pub session: &'a Session<'a>,
+    /// The base, which nobody else has open.
+    pub rocks: &'a Rocks,
+    /// What the base and the checkpoint have applied.
+    pub indexes: Range<Index>,
+    pub config: &'a StoreConfig,
+    /// Fails unless the disk has room for this many more bytes of rows.
+    pub require_room: &'a (dyn Fn(u64) -> Result<(), StoreError> + Sync),
+}
+
+/// A record of the base.
+struct Own {
+    /// Where its key is in [`Buffer::keys`].
+    key: Range<usize>,
+    hash: u64,
+    blob: Option<Slot>,
+}
+
+/// The next records of the base.
+#[derive(Default)]
+struct Buffer {
+    keys: Vec<u8>,
+    records: Vec<Own>,
+}
+
+impl Buffer {
+    fn key(&self, record: &Own) -> &[u8] {
+        &self.keys[record.key.clone()]
+    }
+
+    /// The place of the first record from `key` on.
+    fn place_of(&self, key: &[u8]) -> usize {
+        self.records.partition_point(|record| self.key(record) < key)
+    }
+}
+
+impl Update<'_> {
+    /// Writes the changes, and a tombstone for each blob that they replace. Adds the blobs of the new rows to an
+    /// `empty` tally.
+    pub fn run(&self, empty: &Tally) -> Result<Tally, StoreError> {
+        // It would give tombstones to the values of the later entries, which are yet to be applied.
+        if self.indexes.start > self.indexes.end {
+            return Err(StoreError::damaged(self.rocks.path(), "they are ahead of the donor's"));
+        }
+        let shared = SHARED_KEYS.start.into()..SHARED_KEYS.end.into();
+        let parts = split_at_tables(self.rocks.db(), shared, Vec::new())?;
+        let update = |tally: &mut Tally, keys: &KeyRange| self.update_part(keys, tally);
+        let tallies = fold_in_parallel(&parts, || empty.clone(), update)?;
+        self.drop_caches()?;
+        self.rocks.flush_and_wait()?;
+        Ok(empty.plus(tallies))
+    }
+
+    /// The records beyond the shared ones describe the old rows.
+    fn drop_caches(&self) -> Result<(), StoreError> {
+        let mut batch = Batch::default();
+        scan(self.rocks.db(), &(SHARED_KEYS.end.into()..vec![u8::MAX]), |key, _| {
+            batch.remove_record(key);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        self.rocks.write(&batch, self.indexes.end)
+    }
+
+    /// Our buffer limits each request, and the donor's reply may cover less. So neither end ever holds much,
+    /// however many keys have been added or deleted in one place.
+    fn update_part(&self, keys: &KeyRange, tally: &mut Tally) -> Result<(), StoreError> {
+        let (checkpoint, since) = (self.session.checkpoint, self.indexes.start);
+        let mut request = RowRequest { checkpoint, since, keys: keys.clone(), cells: 0 };
+        let mut buffer = Buffer::default();
+        while !request.keys.is_empty() {
+            request.keys.end = self.fill(&mut buffer, &request)?;
+            while !request.keys.is_empty() {
+                request.keys.start = self.update_range(&request, &buffer, tally)?;
+            }
+            request.keys.end.clone_from(&keys.end);
+        }
+        Ok(())
+    }
+
+    /// Reads the first records among the keys of `request`, and returns where they end.
+    fn fill(&self, buffer: &mut Buffer, request: &RowRequest) -> Result<Vec<u8>, StoreError> {
+        let (Buffer { keys, records }, mut read_bytes) = (buffer, 0);
+        let bytes_max = self.config.memtable_bytes() / 16;
+        keys.clear();
+        records.clear();
+        let end = scan(self.rocks.db(), &request.keys, |key, value| {
+            // Half of a reply is left for the donor's new rows, so that most buffers take one request.
+            if read_bytes >= bytes_max || records.len() == RECORDS_MAX / 2 {
+                return Ok(ControlFlow::Break(()));
+            }
+            read_bytes += key.len() + value.len();
+            let (hash, blob) = (request.hash(key, value), blob_in(key, value));
+            records.push(Own { key: keys.len()..keys.len() + key.len(), hash, blob });
+            keys.extend_from_slice(key);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        self.config.scheduler.take(Class::Member, read_bytes);
+        Ok(end)
+    }
+
+    /// Updates as many of the keys of `request` as one reply covers, and returns where those end.
+    fn update_range(
+        &self,
+        request: &RowRequest,
+        buffer: &Buffer,
+        tally: &mut Tally,
+    ) -> Result<Vec<u8>, StoreError> {
+        let changes = match self.session.rows(request)? {
+            RowReply::Changes(changes) if changes.fits(&request.keys) => changes,
+            _ => return Err(unexpected()),
+        };
+        let own =
+            &buffer.records[buffer.place_of(&request.keys.start)..buffer.place_of(&changes.end)];
+        let mut changed_keys = changes.changed.iter().map(|(key, _)| &key[..]).peekable();
+        let (replaced, unreplaced): (Vec<_>, Vec<_>) = own.iter().partition(|record| {
+            while changed_keys.next_if(|key| *key < buffer.key(record)).is_some() {}
+            changed_keys.peek() == Some(&buffer.key(record))
+        });
+        let deleted = self.find_deleted(request, &changes, &unreplaced)?;
+        let (deleted, kept): (Vec<&Own>, Vec<_>) = unreplaced
+            .into_iter()
+            .partition(|it| !deleted.is_empty() && deleted.contains(&it.hash));
+
+        tally.extend(kept.iter().filter_map(|record| record.blob));
+        tally.extend(changes.changed.iter().filter_map(|(key, value)| blob_in(key, value)));
+        let mut batch = Batch::default();
+        changes.changed.iter().for_each(|(key, value)| batch.record(key, value));
+        for record in &deleted {
+            batch.remove_record(buffer.key(record));
+        }
+        for blob in replaced.iter().chain(&deleted).filter_map(|record| record.blob) {
+            batch.blob_tombstone(blob.id, self.indexes.end);
+        }
+        if !(changes.changed.is_empty() && deleted.is_empty()) {
+            let sizes = changes.changed.iter().map(|(key, value)| (key.len() + value.len()) as u64);
+            (self.require_room)(sizes.sum())?;
+            self.rocks.write(&batch, self.indexes.end)?;
+        }
+        Ok(changes.end)
+    }
+
+    /// The hashes of those of our `unreplaced` records without which the range is the donor's.
+    ///
+    /// This node has Alice's booking from a history that was rolled back, and the donor has Bob's at the same
+    /// revision. If rows up to our index were taken to be equal, the two would show different owners for good.
+    fn find_deleted(
+        &self,
+        request: &RowRequest,
+        changes: &Changes,
+        unreplaced: &[&Own],
+    ) -> Result<HashSet<u64>, StoreError> {
+        let hashes: Vec<_> = unreplaced.iter().map(|record| record.hash).collect();
+        let changed = changes.changed.iter().map(|(key, value)| request.hash(key, value));
+        let ends = request.hash(&request.keys.start, &changes.end);
+        let surplus =
+            sum(changed.chain(hashes.iter().copied()).chain([ends])).wrapping_sub(changes.hash);
+        let count = changes.unchanged_count;
+        let deleted_count = (hashes.len() as u64).saturating_sub(count);
+        mutant!(UpdateKeepsDeletedRows => return Ok(HashSet::new()));
+        mutant!(UpdateTrustsBase => if deleted_count == 0 { return Ok(HashSet::new()) });
+
+        let keys = request.keys.start.clone()..changes.end.clone();
+        let mut request = RowRequest { keys, cells: sketch::cells_for(deleted_count), ..*request };
+        let mut deleted =
+            if count == 0 { hashes.iter().copied().collect() } else { HashSet::new() };
+        let mut could_learn_more = count > 0 && deleted_count > 0;
+        while sum(deleted.iter().copied()) != surplus {
+            if !could_learn_more {
+                let detail = "rows that should not have changed differ from the donor's";
+                return Err(StoreError::damaged(self.rocks.path(), detail));
+            }
+            let RowReply::Sketch(cells) = self.session.rows(&request)? else {
+                return Err(unexpected());
+            };
+            deleted = sketch::deleted(&hashes, cells, count);
+            could_learn_more = request.cells < count;
+            request.cells *= 2;
+        }
+        Ok(deleted)
+    }
+}
+
+fn blob_in(key: &[u8], value: &[u8]) -> Option<Slot> {
+    decode_row_and_check(key, value).and_then(blob_of)
+}
+
+fn sum(hashes: impl Iterator<Item = u64>) -> u64 {
+    hashes.fold(0, u64::wrapping_add)
+}
