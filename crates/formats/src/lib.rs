@@ -18,22 +18,22 @@ pub use self::cluster_version::ClusterVersion;
 // Each has the oldest version that is read, and the one that is written at each cluster version.
 
 /// The messages between members, including those of a state transfer.
-pub const PEER: Format = Format::new("peer protocol", 10, [10, 10]);
+pub const PEER: Format = Format::new("peer protocol", 10, [10, 10, 10]);
 /// The kinds of log entry, and the encoding of each kind's payload.
-pub const ENTRY: Format = Format::new("entry", 2, [5, 5]);
+pub const ENTRY: Format = Format::new("entry", 2, [5, 5, 5]);
 /// The record that a node keeps beside its term and vote.
-pub const IDENTITY: Format = Format::new("identity", 1, [3, 3]);
+pub const IDENTITY: Format = Format::new("identity", 1, [3, 3, 3]);
 /// The state directory, whose files are also what a state transfer and a backup carry. It rises with every
 /// cluster version, because that is what keeps an old program from a state that has a later membership.
-pub const STATE: Format = Format::new("state", 2, [5, 6]);
+pub const STATE: Format = Format::new("state", 2, [5, 6, 7]);
 /// The list of files that heads a backup or a state transfer.
-pub const BACKUP: Format = Format::new("backup", 1, [2, 2]);
+pub const BACKUP: Format = Format::new("backup", 1, [2, 2, 2]);
 
 /// The cluster's version itself, which is checked and announced like that of a format.
 const CLUSTER: Format = Format::new(
     "cluster",
     ClusterVersion::OLDEST.0,
-    [ClusterVersion::OLDEST.0, ClusterVersion::SECOND.0],
+    [ClusterVersion::OLDEST.0, ClusterVersion::SECOND.0, ClusterVersion::THIRD.0],
 );
 
 /// A format, with the versions of it that this build can read.
@@ -135,7 +135,9 @@ mod tests {
 
     #[test]
     fn a_version_outside_the_range_is_refused_with_the_release_to_use() {
-        let check = |version| Format::new("test", 2, [3, 3]).check(version, Path::new("here"));
+        let check = |version| {
+            Format::new("test", 2, [3; ClusterVersion::COUNT]).check(version, Path::new("here"))
+        };
         assert_eq!((check(2), check(3)), (Ok(()), Ok(())));
         assert!(check(1).unwrap_err().to_string().contains("An older release"));
         assert!(check(4).unwrap_err().to_string().contains("A newer release"));
