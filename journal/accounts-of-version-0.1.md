@@ -1,7 +1,7 @@
 # Accounts of version 0.1
 
 After version 0.1, a reader collected 144 faults that the manual, the journal and the history already admitted. Testers added leads, which they had seen once or only read in the code.
-[A review of the documents](runs/review-of-the-promises-of-version-0.1.md) listed contradictions and dropped promises. This page says what became of each. The bugs that the testers reproduced themselves are in [bugs](bugs/README.md), and [the known issues](../README.md#known-issues) has what a user can still meet.
+[A review of the documents](runs/review-of-the-promises-of-version-0.1.md) listed contradictions and dropped promises. This page says what became of each. The bugs that the testers reproduced themselves are in [bugs](bugs/README.md), and [the known issues](../docs/known-issues.md) has what a user can still meet.
 
 All verdicts are model-labelled, and are true of ad60b7ba. They rest on the code, the commits and this journal. Every test that is named exists, but was not run again for this page unless the row says *tried here*.
 Those tries ran on real processes. The ones that found nothing ran once or twice, and their scripts were not kept.

@@ -1,6 +1,6 @@
 # Plans for open bugs
 
-These notes are model-labelled. They come from reading the code, and are untried unless they say otherwise. [the known issues](../README.md#known-issues) has the bugs.
+These notes are model-labelled. They come from reading the code, and are untried unless they say otherwise. [the known issues](../docs/known-issues.md) has the bugs.
 
 ## Healing
 

@@ -12,7 +12,7 @@ The 376 cases took 27 minutes, and the runner exited with 2. The 32 cores also r
 | Result | Cases | What it means |
 |---|---|---|
 | 369 passed | `stateless-witness-in-repeated-term` was set up twice | 33 runs of the recorder judged 428,379 writes, 242,746 reads, 2.7 million events and 62 backups, under 633 faults. The slowest healing took 43 s. **Eleven other cases passed beside the panic below** |
-| Failed as expected | `sole-voter-restored` | [A known issue](../../README.md#known-issues) |
+| Failed as expected | `sole-voter-restored` | [A known issue](../../docs/known-issues.md) |
 | 3 failed | `record-busy-relaxed` with seed 928693, `record-leases-3-strict` with 606788, `record-leases-5-strict` with 356101 | A panic on the leader |
 | Failed | `leader-cuts-only-copies-passing-eio` | [The case was wrong](tests-that-were-wrong.md#a-trim-that-was-taken-for-a-cut). No sale was lost |
 | Error | `record-full-rate`, seed 640779 | Its load never printed its totals. It needs 16 cores, and ran at the highest load. Its record broke no promise |

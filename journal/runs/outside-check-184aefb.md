@@ -41,7 +41,7 @@ The numbers are those of [the saved list](promises-before-version-0.1.md).
 | Judged, and held | B1, B2, B7 to B9, D1, D2, D5 to D8, D10, D13, D15, D20 to D23, D25, D27, D31 to D34, D38, D41, D42, D47, D48, D52, D55, D56, D58, D66 |
 | Judged in part, and held | B16, D9, D14, D26, D30, D35, D39, D40, D44, D46, D49 to D51, D53, D60, D61, D63 to D65, D67, D68, D70, D74, D76 |
 | **Broken here** | D19, by `etcdctl-by-url`. D11 and B15, by the bug above, as far as it was run. |
-| Held here, but **broken by a [known issue](../../README.md#known-issues)** of this commit | B4 to B6, B13, B14 and D4 (machines restored with their memory), D12 (a slot that is damaged on all others), D16 (a hung member, while a state is mended), D17 (a fault in a promotion), D18 (a refused thread), D24 and D29 (starved nodes, and fsyncs of 1 s), D57 (a successor with other names and addresses) |
+| Held here, but **broken by a [known issue](../../docs/known-issues.md)** of this commit | B4 to B6, B13, B14 and D4 (machines restored with their memory), D12 (a slot that is damaged on all others), D16 (a hung member, while a state is mended), D17 (a fault in a promotion), D18 (a refused thread), D24 and D29 (starved nodes, and fsyncs of 1 s), D57 (a successor with other names and addresses) |
 | Given up for B14 and B15 | D3 |
 | Not judged | B3, B10 to B12, B17, B18, D28, D36, D37, D43, D45, D54, D59, D62, D69, D71 to D73, D75, D77 to D95 |
 

@@ -41,7 +41,7 @@ We read the cause from the code, and tried no fix. `open_view` reads the members
 
 In seed 814248160 the leader also keeps logging that it is "replacing that part" of its log, although it replaces nothing.
 
-These cases failed as expected. [The list of known issues](../../README.md#known-issues) describes each.
+These cases failed as expected. [The list of known issues](../../docs/known-issues.md) describes each.
 
 | Cases | What happens |
 |---|---|

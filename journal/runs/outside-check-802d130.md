@@ -46,7 +46,7 @@ The verdicts on [the saved list](promises-before-version-0.1.md) are those of th
 | D49 | **Broken,** by the new cases `local-backup-of-bad-table` and `local-backup-of-bad-slot`. |
 | D52, D53 | **Broken,** by the new cases `recover-ignores-kept-values` and `cut-tail-needs-no-consent`. |
 | B14, D4 | They held here, but the expected failure `one_machine_that_is_restored_with_its_memory_loses_no_write` breaks them, and B15, in the simulator. |
-| D17 | It held in every run that was judged. [The known issues](../../README.md#known-issues) have cases in which it does not. |
+| D17 | It held in every run that was judged. [The known issues](../../docs/known-issues.md) have cases in which it does not. |
 | D12 | `rebuild-past-lost-value` passes. `lost-in-other-branch` still fails. |
 | D60, D63 | `collector-wedges`, `collector-overfills`, `inherited-pin` and `trash-removed` pass. `default-reserve-wedges` still fails. |
 | D30 | Still broken. The two `record-tight` runs pass although a node took up to 206% of its 64 MiB, because the recorder only reports that figure. |

@@ -19,7 +19,7 @@ Each command ran once, with new seeds, side by side on 18 cores. The machine's 3
 
 ## The open bugs
 
-These cases failed as expected. The README describes each, among its [known issues](../../README.md#known-issues), its costs, or [what no system could promise](../../docs/guarantees.md#what-nothing-can-detect).
+These cases failed as expected. The README describes each, among its [known issues](../../docs/known-issues.md), its costs, or [what no system could promise](../../docs/guarantees.md#what-nothing-can-detect).
 
 | Cases | What happened |
 |---|---|

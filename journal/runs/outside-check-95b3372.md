@@ -34,7 +34,7 @@ The open case `witness-in-repeated-term-halts` shares that set-up. If it goes wr
 Two statuses misled, in runs that passed or rightly waited. In that seed, the learner says to start or reconnect a node that is up. In `throttled-catch-up`, on both builds, a follower that is catching up
 at a low `--background-rate` says to look for members whose logs hang.
 
-These cases failed as expected. [The list of known issues](../../README.md#known-issues) describes each.
+These cases failed as expected. [The list of known issues](../../docs/known-issues.md) describes each.
 
 | Cases | What happens | Builds |
 |---|---|---|

@@ -10,7 +10,7 @@ The 387 cases took 18 minutes, and the runner exited with 2. The 32 cores also r
 | Result | Cases | What it means |
 |---|---|---|
 | 385 passed | `witness-without-log` was set up twice | 37 runs of the recorder judged 591,026 writes, 419,777 reads, 3.7 million events and 65 backups, under 799 faults. The slowest healing took 11 s |
-| Failed as expected | `sole-voter-restored` | [A known issue](../../README.md#known-issues) |
+| Failed as expected | `sole-voter-restored` | [A known issue](../../docs/known-issues.md) |
 | Error | `relaxed-moved-holder`, seed 70950 | Its power cut took nothing from one of two nodes, so it judged nothing |
 
 Relaxed runs lost 324 writes, all within `possible_loss`. 860 answers could not be judged. `record-full-rate` offered 40,013 writes/s through its faults, and 18,652 were acknowledged.

@@ -10,7 +10,7 @@ The 374 cases took 15 minutes, and the runner exited with 1. Its 32 cores also r
 | Result | Cases | What it means |
 |---|---|---|
 | 368 passed | `staging-volume-same-term` was set up twice | 37 runs of the recorder judged 673,595 writes, 461,557 reads, 4.0 million events and 72 backups, under 822 faults. The slowest healing took 25 s. `record-can-fail` named all 41 planted violations |
-| 5 failed as expected | `far-elections-160`, `wipe-after-all-others-moved`, `full-disk-last-stretch`, `sole-voter-restored`, `deleting-huge-keys-frees-a-full-disk` | [The README's known issues](../../README.md#known-issues) |
+| 5 failed as expected | `far-elections-160`, `wipe-after-all-others-moved`, `full-disk-last-stretch`, `sole-voter-restored`, `deleting-huge-keys-frees-a-full-disk` | [The README's known issues](../../docs/known-issues.md) |
 | Failed | `replayed-small`, seed 578279216 | Two of six watch streams had not read their last report of progress after 90 s. See below |
 
 Three relaxed runs of the recorder lost 324 writes between them, all within `possible_loss`. In four runs, 963 answers in all could not be judged.

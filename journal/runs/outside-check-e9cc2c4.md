@@ -9,7 +9,7 @@ The 32 cores also ran the other tests, except during the fleet. No time or rate 
 
 | Run | Result |
 |---|---|
-| `make outside`, with 10 jobs and `e089171` as the old build | Of 405 cases, 403 passed, `sole-voter-restored` failed [as expected](../../README.md#known-issues), and `etcd-differential` ended in an error. It took 19 minutes, and exited with 2 |
+| `make outside`, with 10 jobs and `e089171` as the old build | Of 405 cases, 403 passed, `sole-voter-restored` failed [as expected](../../docs/known-issues.md), and `etcd-differential` ended in an error. It took 19 minutes, and exited with 2 |
 | The 14 cases about upgrades and old disks, with `6aff338` | All passed |
 | `record-all-features-full-rate`, three more seeds | All passed |
 | `make faults-peak SEED=81710`, strict | **Failed** in the 35th of 46 scenarios, on the promise to serve. Its 9.3 million writes and 6.3 million reads, under 190 faults, broke no other promise |

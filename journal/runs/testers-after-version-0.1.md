@@ -1,6 +1,6 @@
 # Testers after version 0.1
 
-All verdicts are model-labelled. The testers wrote none of the code, and shared one busy machine. Each find has its file in [bugs](../bugs/README.md), or its row in [the known issues](../../README.md#known-issues).
+All verdicts are model-labelled. The testers wrote none of the code, and shared one busy machine. Each find has its file in [bugs](../bugs/README.md), or its row in [the known issues](../../docs/known-issues.md).
 
 | Tester of | Found | What held |
 |---|---|---|

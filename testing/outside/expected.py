@@ -1,7 +1,7 @@
 """The cases that are expected to fail, and the reason for which each must.
 
 Each line of a list has a case's name, and then a regular expression that its failure must match.
-Run as a program, this checks the lists against README.md.
+Run as a program, this checks the lists against docs/known-issues.md.
 """
 
 import re
@@ -49,10 +49,10 @@ def expected_failures() -> dict[str, Expected]:
 def lint() -> None:
     if others := {it.name for it in (HERE / "lists").iterdir()} - {*LISTS, "record"}:
         sys.exit(f"Nothing reads the lists {others}. Use lists/open, or else lists/timing")
-    described = re.findall(r"`([\w*-]+)`", (HERE.parents[1] / "README.md").read_text())
+    described = re.findall(r"`([\w*-]+)`", (HERE.parents[1] / "docs/known-issues.md").read_text())
     for name, expected in expected_failures().items():
         if expected.list_name != "exceptions" and not any(fnmatch(name, it) for it in described):
-            sys.exit(f"README.md does not describe {name}, of lists/{expected.list_name}")
+            sys.exit(f"docs/known-issues.md does not describe {name}, of lists/{expected.list_name}")
 
 
 if __name__ == "__main__":

@@ -213,7 +213,7 @@ async fn a_cluster_heals_bad_entries_whose_only_good_copies_were_cut_off() {
     cluster.assert_nothing_is_lost().await;
 }
 
-/// An open bug, which README.md describes.
+/// An open bug, which docs/known-issues.md describes.
 #[tokio::test]
 #[should_panic(expected = "they wait for an operator")]
 async fn two_voters_heal_a_different_bad_entry_in_each_last_segment() {

@@ -215,7 +215,7 @@ async fn slow_and_costly_requests_are_logged_with_their_client_and_without_their
     );
 }
 
-/// See README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "its machine gets every member's secret")]
 fn a_pod_names_only_its_own_secret() {

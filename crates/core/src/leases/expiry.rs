@@ -293,7 +293,7 @@ mod tests {
         assert_eq!(work.next_command(), Some(Command::Close(close)));
     }
 
-    /// See README.md.
+    /// See docs/known-issues.md.
     #[test]
     #[should_panic(expected = "some leases end late")]
     fn leases_that_fall_due_together_are_all_sent_within_a_second() {

@@ -101,7 +101,7 @@ async fn member_that_lost_an_entry_elects_no_leader_without_it() {
     assert!(doubt.wait().await);
 }
 
-/// This is an open bug, which README.md describes.
+/// This is an open bug, which docs/known-issues.md describes.
 #[tokio::test]
 #[should_panic(expected = "votes on an old disk")]
 async fn member_that_boots_on_an_old_disk_catches_up_before_it_votes() {

@@ -71,7 +71,7 @@ async fn member_does_not_start_with_a_gap_behind_its_snapshot() {
     }
 }
 
-/// This is an open bug, which README.md describes.
+/// This is an open bug, which docs/known-issues.md describes.
 #[tokio::test]
 #[should_panic(expected = "behind the purged logs")]
 async fn member_starts_on_a_salvaged_log_that_begins_with_a_new_leader() {

@@ -300,7 +300,7 @@ fn emptied_member_elects_nobody_with_a_founder_that_has_no_entry() {
     assert_heals(&mut cluster);
 }
 
-/// This is an open bug, which README.md describes.
+/// This is an open bug, which docs/known-issues.md describes.
 #[test]
 #[should_panic(expected = "the abandoned copy has helped to elect a leader")]
 fn copy_elects_nobody_after_its_move_was_undone() {
@@ -332,7 +332,7 @@ fn bare_majority_of_new_founders_elects_a_leader_if_it_is_vouched_for() {
     cluster.elect(0);
 }
 
-/// This is an open bug, which README.md describes. The example of version 0.1 did this.
+/// This is an open bug, which docs/known-issues.md describes. The example of version 0.1 did this.
 #[test]
 #[should_panic(expected = "two restarted members of three elect nobody")]
 fn restarted_majority_serves_although_its_runtime_directories_are_on_disk() {

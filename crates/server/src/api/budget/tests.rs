@@ -224,7 +224,7 @@ fn paused_watchers_of_one_event_hold_nobody_up_and_are_evicted_together() {
     assert_eq!(budget.held_bytes(), 0);
 }
 
-/// See README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "it waits for a further eviction")]
 fn a_watcher_waits_for_one_eviction_however_many_of_other_events_are_paused() {
