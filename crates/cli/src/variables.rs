@@ -6,14 +6,15 @@ use std::ffi::OsStr;
 use anyhow::ensure;
 use clap::error::ContextKind;
 use clap::{Arg, Command, Parser};
-use tidemark_server::config::Config;
+use tidemark_server::config::{Config, check_if_path};
 use tidemark_task::errln;
 
 /// Parses the command line and the variables, or says what is wrong and exits. An empty variable counts as unset.
 pub fn parse<Cli: Parser>() -> Cli {
     let unset_if_empty =
         |arg: Arg| if arg.get_env().is_some_and(is_empty) { arg.env(None) } else { arg };
-    let program = Cli::command().mut_subcommands(|command| command.mut_args(unset_if_empty));
+    let program = Cli::command()
+        .mut_subcommands(|command| command.mut_args(unset_if_empty).mut_args(check_if_path));
     let parsed = program.try_get_matches().and_then(|matches| Cli::from_arg_matches(&matches));
     parsed.unwrap_or_else(|error| {
         // The error names only a flag, which the operator may never have given.

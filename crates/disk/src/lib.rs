@@ -8,9 +8,11 @@ mod fault;
 mod platform;
 mod real;
 mod seam;
+mod typed_path;
 
 pub use aligned::{AlignedBuf, BLOCK};
 #[cfg(feature = "test-util")]
 pub use fault::{DirImage, Fault, FaultDisk, Restore};
 pub use real::RealDisk;
 pub use seam::{Disk, File, Lock, OpenMode, Stat};
+pub use typed_path::typed_path;

@@ -80,6 +80,45 @@ async fn a_variable_that_stops_a_node_is_named() {
     }
 }
 
+#[tokio::test]
+async fn a_path_that_was_not_meant_so_creates_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("tidemark.toml");
+    let refusal_of = async |line: &str, variable: Option<(&str, &str)>| {
+        let mut program = command(TIDEMARK, line);
+        run(program.current_dir(dir.path()).envs(variable), "").await.unwrap_err()
+    };
+    let serve = "serve --name n1 --initial-cluster n1=127.0.0.1:1";
+    for (path, cause) in [
+        ("s3://ledger/monday", "this is a URL"),
+        ("\"/volume/data\"", "quotes"),
+        ("${VOLUME}/data", "a variable"),
+        ("~/data", "only a shell expands"),
+    ] {
+        for line in [
+            "backup --endpoints 127.0.0.1:1",
+            "backup --endpoints 127.0.0.1:1 new --base",
+            "restore --data-dir new",
+            "verify",
+            "inspect",
+            "recover",
+            "dev --data-dir",
+            "floor --data-dir",
+            "bench --plot",
+            "serve --runtime-dir",
+            "serve --cert-file",
+        ] {
+            assert_says(&refusal_of(&format!("{line} {path}"), None).await, cause);
+        }
+        let said = refusal_of(serve, Some(("TIDEMARK_DATA_DIR", path))).await;
+        assert_says(&said, cause);
+        assert_says(&said, "TIDEMARK_DATA_DIR");
+        fs::write(&file, format!("data-dir = '{path}'")).unwrap();
+        assert_says(&refusal_of(&format!("{serve} --config tidemark.toml"), None).await, cause);
+    }
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1, "only the file is there");
+}
+
 /// Its configuration file is a pipe, which holds the node at the very beginning of its start.
 #[tokio::test]
 async fn a_reload_does_not_kill_a_node_that_is_starting() {

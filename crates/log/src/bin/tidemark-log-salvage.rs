@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use tidemark_log::disk::typed_path;
 use tidemark_log::{Bytes, Config, Disk, Index, Position, RealDisk, Salvage, Term};
 
 const USAGE: &str = "\
@@ -72,6 +73,9 @@ fn main() -> ExitCode {
 }
 
 fn run(args: Args) -> Result<(), Box<dyn Error>> {
+    for path in args.to.iter().chain([&args.dir]) {
+        typed_path(path.clone()).map_err(|why| format!("{}: {why}", path.display()))?;
+    }
     let salvage = Salvage::scan(Arc::new(RealDisk), &args.dir)?;
     let salvage = if args.corrects_bits { salvage.with_corrections() } else { salvage };
     let base = args.base.or(salvage.base());

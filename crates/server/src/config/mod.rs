@@ -22,7 +22,7 @@ use bytesize::{ByteSize, GIB, MIB};
 pub(crate) use exposure::Port;
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
-pub use settings::Settings;
+pub use settings::{Settings, check_if_path};
 use tidemark_log::{Disk, RealDisk};
 pub use url::Url;
 
@@ -382,17 +382,8 @@ fn required<T>(value: Option<T>, flag: &str) -> Result<T, ConfigError> {
     value.ok_or_else(|| ConfigError(format!("{flag} is required")))
 }
 
-/// The whole path of a directory that may have to be created. It refuses to make a folder of a `~` that no shell has expanded.
-///
-/// That is not expanded here, and such a folder is used if it exists. Version 0.1 kept its data there, and would
-/// come back from an upgrade on an empty directory.
+/// The whole path of a directory that may have to be created.
 pub fn absolute(path: &Path, flag: &str) -> Result<PathBuf, ConfigError> {
-    let first = path.iter().next().unwrap_or_default();
-    require!(
-        !first.as_bytes().starts_with(b"~") || Path::new(first).exists(),
-        "{flag} {}: only a shell expands `~`, so give the whole path",
-        path.display()
-    );
     let path = std::path::absolute(path).map_err(|why| ConfigError(format!("{flag}: {why}")))?;
     Ok(path.components().collect())
 }

@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use clap::builder::BoolishValueParser;
-use clap::{Args, Command, FromArgMatches};
+use clap::builder::{BoolishValueParser, PathBufValueParser, TypedValueParser, ValueParser};
+use clap::{Arg, Args, Command, FromArgMatches};
 
 use super::{ConfigError, Durability, LogFormat, Url};
 
@@ -166,6 +166,14 @@ pub struct Settings {
     pub receiver_rate: Option<std::num::NonZeroU32>,
 }
 
+/// Makes an argument that takes a path refuse a URL, and whatever a shell or a template has left in it.
+pub fn check_if_path(arg: Arg) -> Arg {
+    if arg.get_value_parser().type_id() != ValueParser::path_buf().type_id() {
+        return arg;
+    }
+    arg.value_parser(PathBufValueParser::new().try_map(tidemark_log::disk::typed_path))
+}
+
 fn rate(text: &str) -> Result<ByteSize, String> {
     text.trim_end_matches("/s").parse()
 }
@@ -205,7 +213,7 @@ impl Settings {
         })?;
         let flags = table.iter().map(|(key, value)| format!("--{key}={}", flag_value(value)));
         Self::augment_args(Command::new("file").no_binary_name(true))
-            .mut_args(|arg| arg.env(None))
+            .mut_args(|arg| check_if_path(arg.env(None)))
             .try_get_matches_from(flags)
             .and_then(|matches| Self::from_arg_matches(&matches))
             .map_err(|error| {

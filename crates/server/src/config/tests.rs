@@ -178,14 +178,3 @@ fn a_runtime_directory_cannot_reach_a_disk_through_a_missing_folder() {
     let refusal = super::check_runtime_dir("/dev/shm/missing/../../../var/tmp/run".as_ref());
     assert!(refusal.unwrap_err().to_string().contains("without `..`"));
 }
-
-#[test]
-fn no_setting_creates_a_folder_for_a_tilde_that_was_not_expanded() {
-    for flag in ["--data-dir ~", "--data-dir ~/x", "--data-dir ~ada/x", "--runtime-dir ~/x"] {
-        let refusal = config(flag).err().map(|it| it.to_string()).unwrap_or_default();
-        assert!(refusal.contains("only a shell expands `~`"), "{flag}: {refusal}");
-    }
-    for flag in ["--data-dir ./~/x", "--data-dir /d/~", "--data-dir x~"] {
-        config(flag).unwrap();
-    }
-}
