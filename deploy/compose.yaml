@@ -34,6 +34,7 @@ x-settings: &settings
   TIDEMARK_PEER_KEY_FILE: /etc/tidemark/peer.key
   TIDEMARK_PEER_CA_FILE: /etc/tidemark/peer-ca.pem
 
+# Each node has a loopback address of its own, so that no two certificates share a name.
 services:
   n1:
     <<: *node
@@ -43,22 +44,22 @@ services:
   n2:
     <<: *node
     environment: {<<: *settings, TIDEMARK_NAME: n2}
-    ports: ["127.0.0.1:2389:2379"]
+    ports: ["127.0.0.2:2379:2379"]
     volumes: ["data2:/var/lib/tidemark", "run2:/run/tidemark", "../certificates/n2:/etc/tidemark:ro"]
   n3:
     <<: *node
     environment: {<<: *settings, TIDEMARK_NAME: n3}
-    ports: ["127.0.0.1:2399:2379"]
+    ports: ["127.0.0.3:2379:2379"]
     volumes: ["data3:/var/lib/tidemark", "run3:/run/tidemark", "../certificates/n3:/etc/tidemark:ro"]
   n4:
     <<: *node
     environment: {<<: *settings, TIDEMARK_NAME: n4}
-    ports: ["127.0.0.1:2409:2379"]
+    ports: ["127.0.0.4:2379:2379"]
     volumes: ["data4:/var/lib/tidemark", "run4:/run/tidemark", "../certificates/n4:/etc/tidemark:ro"]
   n5:
     <<: *node
     environment: {<<: *settings, TIDEMARK_NAME: n5}
-    ports: ["127.0.0.1:2419:2379"]
+    ports: ["127.0.0.5:2379:2379"]
     volumes: ["data5:/var/lib/tidemark", "run5:/run/tidemark", "../certificates/n5:/etc/tidemark:ro"]
 
   # Docker empties a tmpfs volume when its last user stops, and the node would take that for a

@@ -1,4 +1,4 @@
-# Five nodes in three zones or more, with mutual TLS. Set both images, and the class and size of the volumes.
+# Five nodes in three zones or more, with mutual TLS. Set the image, and the class and size of the volumes.
 # "Containers" in docs/operating.md has the commands, and says what has been tested.
 # For a new cluster, run `tidemark init` once by hand. It does not belong in a Job.
 apiVersion: v1
@@ -7,15 +7,8 @@ metadata:
   name: tidemark
   labels: {pod-security.kubernetes.io/enforce: restricted}
 ---
-# Clients connect here, and reach only the nodes that are ready.
-apiVersion: v1
-kind: Service
-metadata: {name: ledger, namespace: tidemark}
-spec:
-  selector: {app: tidemark}
-  ports: [{name: client, port: 2379}]
----
 # A disk keeps its id only at its own peer address, so each pod needs a name that outlasts it.
+# Clients list those five names. A name for all would be in every certificate, and so in a removed machine's too.
 apiVersion: v1
 kind: Service
 metadata: {name: peers, namespace: tidemark}
@@ -34,139 +27,163 @@ spec:
   maxUnavailable: 1
   selector: {matchLabels: {app: tidemark}}
 ---
-apiVersion: apps/v1
-kind: StatefulSet
+# The HTTP port asks for no certificate, so only the namespace that scrapes it may reach it. Set that name.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
 metadata: {name: tidemark, namespace: tidemark}
 spec:
-  # Changing this number does not change the members. See "Members" in docs/operating.md.
-  replicas: 5
-  serviceName: peers
-  # No member becomes ready alone. An update still replaces one pod at a time.
-  podManagementPolicy: Parallel
-  minReadySeconds: 10
-  selector: {matchLabels: {app: tidemark}}
-  template:
-    metadata:
-      labels: {app: tidemark}
+  podSelector: {matchLabels: {app: tidemark}}
+  ingress:
+    - ports: [{port: 2379}]
+    - ports: [{port: 2380}]
+      from: [{podSelector: {matchLabels: {app: tidemark}}}]
+    - ports: [{port: 2381}]
+      from: [{namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: monitoring}}}]
+---
+# One StatefulSet for each member, because all pods of one would get the same secrets, and so would their machines.
+apiVersion: v1
+kind: List
+items:
+  - apiVersion: apps/v1
+    kind: StatefulSet
+    metadata: {name: n1, namespace: tidemark}
     spec:
-      # A node hands over and answers its open calls first, and gives up on a hung disk after 45 s.
-      terminationGracePeriodSeconds: 60
-      automountServiceAccountToken: false
-      enableServiceLinks: false
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 10001
-        runAsGroup: 10001
-        fsGroup: 10001
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
-              labelSelector: {matchLabels: {app: tidemark}}
-      # With fewer than three zones, some pods stay pending until you remove minDomains.
-      topologySpreadConstraints:
-        - topologyKey: topology.kubernetes.io/zone
-          minDomains: 3
-          maxSkew: 1
-          whenUnsatisfiable: DoNotSchedule
-          labelSelector: {matchLabels: {app: tidemark}}
-      # The pods of one StatefulSet have the same volumes, and a subPath would never be renewed. So this
-      # sidecar, which opens no port, hands the node its own files. The node sees no other member's key.
-      initContainers:
-        - name: certificates
-          image: registry.example/tidemark:0.1
-          restartPolicy: Always
-          env:
-            - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-          command:
-            - sh
-            - -c
-            - |
-              trap exit TERM
-              while true; do
-                for file in /secrets/$POD/*; do
-                  own=/etc/tidemark/${file##*/}
-                  cmp -s $file $own || { cp -f $file $own.new && mv -f $own.new $own; }
-                done
-                sleep 2 & wait
-              done
-          startupProbe:
-            exec: {command: [sh, -c, 'diff --brief --exclude="..*" /secrets/$POD /etc/tidemark']}
-            periodSeconds: 1
-            failureThreshold: 60
-          resources:
-            requests: {cpu: 10m, memory: 32Mi}
-            limits: {memory: 32Mi}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
-          volumeMounts:
-            - {name: tls, mountPath: /etc/tidemark}
-            - {name: tls-0, mountPath: /secrets/tidemark-0, readOnly: true}
-            - {name: tls-1, mountPath: /secrets/tidemark-1, readOnly: true}
-            - {name: tls-2, mountPath: /secrets/tidemark-2, readOnly: true}
-            - {name: tls-3, mountPath: /secrets/tidemark-3, readOnly: true}
-            - {name: tls-4, mountPath: /secrets/tidemark-4, readOnly: true}
-      containers:
-        - name: tidemark
-          image: registry.example/tidemark:0.1
-          env:
-            - {name: TIDEMARK_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-            - {name: PEERS, value: "peers.tidemark.svc:2380"}
-            - {name: TLS, value: /etc/tidemark}
-          args:
-            - serve
-            - --initial-cluster=tidemark-0=tidemark-0.$(PEERS),tidemark-1=tidemark-1.$(PEERS),tidemark-2=tidemark-2.$(PEERS),tidemark-3=tidemark-3.$(PEERS),tidemark-4=tidemark-4.$(PEERS)
-            - --listen-client=0.0.0.0:2379
-            - --listen-peer=0.0.0.0:2380
-            # This port asks for no certificate. To scrape it, use 0.0.0.0 and add a NetworkPolicy.
-            - --listen-http=127.0.0.1:2381
-            - --cert-file=$(TLS)/server.pem
-            - --key-file=$(TLS)/server.key
-            - --client-ca-file=$(TLS)/client-ca.pem
-            - --peer-cert-file=$(TLS)/peer.pem
-            - --peer-key-file=$(TLS)/peer.key
-            - --peer-ca-file=$(TLS)/peer-ca.pem
-            - --log-format=json
-          # The node takes 2 GiB, and the rest is page cache. A limit on CPU would stall its writes.
-          resources:
-            requests: {cpu: "4", memory: 4Gi}
-            limits: {memory: 4Gi}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
-          readinessProbe:
-            exec: {command: [curl, --silent, --fail-with-body, --noproxy, "*", "http://127.0.0.1:2381/readyz"]}
-            periodSeconds: 2
-            timeoutSeconds: 2
-          # A node whose disk is full opens no port until it has room. Restarting it does no harm.
-          livenessProbe:
-            exec: {command: [curl, --silent, --fail-with-body, --noproxy, "*", "http://127.0.0.1:2381/livez"]}
-            timeoutSeconds: 10
-            failureThreshold: 6
-          # This lets the Service stop sending new connections before the port closes.
-          lifecycle: {preStop: {exec: {command: [sleep, "5"]}}}
-          volumeMounts:
-            - {name: data, mountPath: /var/lib/tidemark}
-            - {name: runtime, mountPath: /run/tidemark}
-            - {name: tmp, mountPath: /tmp}
-            - {name: tls, mountPath: /etc/tidemark, readOnly: true}
-      volumes:
-        # This outlasts a restart of the container, but not the pod. Relaxed mode wants a hostPath.
-        - {name: runtime, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
-        - {name: tmp, emptyDir: {}}
-        - {name: tls, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
-        - {name: tls-0, secret: {secretName: tidemark-0, defaultMode: 0440}}
-        - {name: tls-1, secret: {secretName: tidemark-1, defaultMode: 0440}}
-        - {name: tls-2, secret: {secretName: tidemark-2, defaultMode: 0440}}
-        - {name: tls-3, secret: {secretName: tidemark-3, defaultMode: 0440}}
-        - {name: tls-4, secret: {secretName: tidemark-4, defaultMode: 0440}}
-  volumeClaimTemplates:
-    - metadata: {name: data}
-      spec:
-        accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: 100Gi}}
+      <<: &set
+        replicas: 1
+        serviceName: peers
+        # Five sets would otherwise replace their pods all at once. Delete one at a time.
+        updateStrategy: {type: OnDelete}
+        volumeClaimTemplates:
+          - metadata: {name: data}
+            spec:
+              accessModes: [ReadWriteOnce]
+              resources: {requests: {storage: 100Gi}}
+          # A node remembers its cluster here. Never restore or delete it together with the data.
+          - metadata: {name: machine}
+            spec:
+              accessModes: [ReadWriteOnce]
+              resources: {requests: {storage: 1Gi}}
+      selector: {matchLabels: {app: tidemark, member: n1}}
+      template:
+        metadata:
+          labels: {app: tidemark, member: n1}
+          annotations: &scraped {prometheus.io/scrape: "true", prometheus.io/port: "2381"}
+        spec:
+          <<: &pod
+            # A node hands over and answers its open calls first, and gives up on a hung disk after 45 s.
+            terminationGracePeriodSeconds: 60
+            automountServiceAccountToken: false
+            enableServiceLinks: false
+            securityContext:
+              runAsNonRoot: true
+              runAsUser: 10001
+              runAsGroup: 10001
+              fsGroup: 10001
+              fsGroupChangePolicy: OnRootMismatch
+              seccompProfile: {type: RuntimeDefault}
+            affinity:
+              podAntiAffinity:
+                requiredDuringSchedulingIgnoredDuringExecution:
+                  - topologyKey: kubernetes.io/hostname
+                    labelSelector: {matchLabels: {app: tidemark}}
+            # With fewer than three zones, some pods stay pending until you remove minDomains.
+            topologySpreadConstraints:
+              - topologyKey: topology.kubernetes.io/zone
+                minDomains: 3
+                maxSkew: 1
+                whenUnsatisfiable: DoNotSchedule
+                labelSelector: {matchLabels: {app: tidemark}}
+            containers:
+              - name: tidemark
+                image: registry.example/tidemark:0.1
+                env:
+                  - {name: TIDEMARK_NAME, valueFrom: {fieldRef: {fieldPath: "metadata.labels['member']"}}}
+                  - {name: XDG_STATE_HOME, value: /var/lib/tidemark-machine}
+                  - {name: PEERS, value: "peers.tidemark.svc:2380"}
+                  - {name: TLS, value: /etc/tidemark}
+                args:
+                  - serve
+                  - --initial-cluster=n1=n1-0.$(PEERS),n2=n2-0.$(PEERS),n3=n3-0.$(PEERS),n4=n4-0.$(PEERS),n5=n5-0.$(PEERS)
+                  - --listen-client=0.0.0.0:2379
+                  - --listen-peer=0.0.0.0:2380
+                  - --listen-http=0.0.0.0:2381
+                  - --cert-file=$(TLS)/server.pem
+                  - --key-file=$(TLS)/server.key
+                  - --client-ca-file=$(TLS)/client-ca.pem
+                  - --peer-cert-file=$(TLS)/peer.pem
+                  - --peer-key-file=$(TLS)/peer.key
+                  - --peer-ca-file=$(TLS)/peer-ca.pem
+                  - --log-format=json
+                ports: [{name: metrics, containerPort: 2381}]
+                # The node takes 2 GiB, and the rest is page cache. A limit on CPU would stall its writes.
+                resources:
+                  requests: {cpu: "4", memory: 4Gi}
+                  limits: {memory: 4Gi}
+                securityContext:
+                  allowPrivilegeEscalation: false
+                  readOnlyRootFilesystem: true
+                  capabilities: {drop: [ALL]}
+                readinessProbe:
+                  exec: {command: [curl, --silent, --fail-with-body, --noproxy, "*", "http://127.0.0.1:2381/readyz"]}
+                  periodSeconds: 2
+                  timeoutSeconds: 2
+                # A node whose disk is full opens no port until it has room. Restarting it does no harm.
+                livenessProbe:
+                  exec: {command: [curl, --silent, --fail-with-body, --noproxy, "*", "http://127.0.0.1:2381/livez"]}
+                  timeoutSeconds: 10
+                  failureThreshold: 6
+                volumeMounts:
+                  - {name: data, mountPath: /var/lib/tidemark}
+                  - {name: machine, mountPath: /var/lib/tidemark-machine}
+                  - {name: runtime, mountPath: /run/tidemark}
+                  - {name: tmp, mountPath: /tmp}
+                  - {name: tls, mountPath: /etc/tidemark, readOnly: true}
+          volumes:
+            # This outlasts a restart of the container, but not the pod. Relaxed mode wants a hostPath.
+            - &runtime {name: runtime, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
+            - &tmp {name: tmp, emptyDir: {}}
+            - {name: tls, secret: {secretName: n1, defaultMode: 0440}}
+  - apiVersion: apps/v1
+    kind: StatefulSet
+    metadata: {name: n2, namespace: tidemark}
+    spec:
+      <<: *set
+      selector: {matchLabels: {app: tidemark, member: n2}}
+      template:
+        metadata: {labels: {app: tidemark, member: n2}, annotations: *scraped}
+        spec:
+          <<: *pod
+          volumes: [*runtime, *tmp, {name: tls, secret: {secretName: n2, defaultMode: 0440}}]
+  - apiVersion: apps/v1
+    kind: StatefulSet
+    metadata: {name: n3, namespace: tidemark}
+    spec:
+      <<: *set
+      selector: {matchLabels: {app: tidemark, member: n3}}
+      template:
+        metadata: {labels: {app: tidemark, member: n3}, annotations: *scraped}
+        spec:
+          <<: *pod
+          volumes: [*runtime, *tmp, {name: tls, secret: {secretName: n3, defaultMode: 0440}}]
+  - apiVersion: apps/v1
+    kind: StatefulSet
+    metadata: {name: n4, namespace: tidemark}
+    spec:
+      <<: *set
+      selector: {matchLabels: {app: tidemark, member: n4}}
+      template:
+        metadata: {labels: {app: tidemark, member: n4}, annotations: *scraped}
+        spec:
+          <<: *pod
+          volumes: [*runtime, *tmp, {name: tls, secret: {secretName: n4, defaultMode: 0440}}]
+  - apiVersion: apps/v1
+    kind: StatefulSet
+    metadata: {name: n5, namespace: tidemark}
+    spec:
+      <<: *set
+      selector: {matchLabels: {app: tidemark, member: n5}}
+      template:
+        metadata: {labels: {app: tidemark, member: n5}, annotations: *scraped}
+        spec:
+          <<: *pod
+          volumes: [*runtime, *tmp, {name: tls, secret: {secretName: n5, defaultMode: 0440}}]

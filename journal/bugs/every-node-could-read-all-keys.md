@@ -11,6 +11,5 @@ A `subPath` is never renewed. Five workloads of one pod each would isolate the m
 
 **Test** `make containers` checks which keys each node's mounts have, also after a renewal. It runs no kubelet.
 
-**Still open** The five secrets reach each pod's machine.
+**Second fix** The five secrets still reached each pod's machine. The sidecar is gone, and each member is a StatefulSet of one pod, whose `OnDelete` updates restart nothing by themselves (`a_pod_names_only_its_own_secret`). Its pod has a new name, and so a new peer address.
 
-**Cost** Kubernetes 1.29, and up to 2 s more for a renewal.

@@ -31,7 +31,10 @@ def volume(name: str, tmpfs_options: str) -> Path:
 
 
 def compose_specs(programs: Path) -> list[Spec]:
-    shell("deploy/make-certificates certificates n1=n1 n2=n2 n3=n3 n4=n4 n5=n5; chmod -R a+rX certificates/n?")
+    shell("""
+        deploy/make-certificates certificates $(for n in {1..5}; do echo n$n=n$n,127.0.0.$n; done)
+        chmod -R a+rX certificates/n?
+    """)
     project = json.loads(run(programs / "docker-compose", "-f", "deploy/compose.yaml", "config", "--format", "json"))
     # A new named volume gets the owner of the image's directory.
     as_in_image = {"o": "mode=0700,uid=" + sandbox.USER.replace(":", ",gid=")}
@@ -67,9 +70,9 @@ def scheduled_pods(programs: Path, binary: Path, work: Path) -> list[Any]:
         shell(f"{kubectl} create -f - <<<'{json.dumps({'apiVersion': 'v1', 'kind': 'Node'} | machine)}'")
     shell(f"""
         {kubectl} apply --warnings-as-errors -f deploy/kubernetes.yaml
-        for pod in tidemark-{{0..4}}; do
-          deploy/make-certificates certificates $pod=$pod.peers.tidemark.svc,ledger.tidemark.svc
-          {kubectl} create secret generic $pod --from-file certificates/$pod
+        for n in {{1..5}}; do
+          deploy/make-certificates certificates n$n=n$n-0.peers.tidemark.svc,127.0.0.$n
+          {kubectl} create secret generic n$n --from-file certificates/n$n
         done
     """)
 
@@ -78,7 +81,7 @@ def scheduled_pods(programs: Path, binary: Path, work: Path) -> list[Any]:
         return pods if len(pods) == 5 else None
 
     disk = {"capacity": {"storage": "1Ti"}, "accessModes": ["ReadWriteOnce"], "hostPath": {"path": "/unused"}}
-    for number in range(5):
+    for number in range(10):
         offered = {"apiVersion": "v1", "kind": "PersistentVolume", "metadata": {"name": f"v{number}"}, "spec": disk}
         shell(f"{kubectl} create -f - <<<'{json.dumps(offered)}'")
     pods = until("five scheduled pods", all_five)
@@ -89,9 +92,10 @@ def scheduled_pods(programs: Path, binary: Path, work: Path) -> list[Any]:
     return pods
 
 
-def pod_specs(pod: Any) -> tuple[Spec, Spec]:
-    """Does the kubelet's part: it expands the variables, and makes the volumes. Returns the sidecar and the node."""
+def pod_specs(pod: Any) -> Spec:
+    """Does the kubelet's part: it expands the variables, and makes the volumes."""
     name, spec = pod["metadata"]["name"], pod["spec"]
+    member = pod["metadata"]["labels"]["member"]
     (container,) = spec["containers"]
     variables: dict[str, str] = {}
 
@@ -99,23 +103,16 @@ def pod_specs(pod: Any) -> tuple[Spec, Spec]:
         return re.sub(r"\$\((\w+)\)", lambda reference: variables[reference[1]], text)
 
     for variable in container["env"]:
-        variables[variable["name"]] = expand(variable.get("value", name))
+        variables[variable["name"]] = expand(variable.get("value", member))
     group = spec["securityContext"]["fsGroup"]
     volumes = {}
     for wanted in spec["volumes"]:
         path = volumes[wanted["name"]] = volume(f"{name}/{wanted['name']}", f"mode=2775,gid={group}")
         if secret := wanted.get("secret"):
             shell(f"install -g {group} -m {secret['defaultMode']:o} certificates/{secret['secretName']}/* {path}")
-    (sidecar,) = spec["initContainers"]
+    own = {key.read_text() for key in Path("certificates", member).glob("*.key")}
+    assert {key.read_text() for path in volumes.values() for key in path.rglob("*.key")} == own
     return Spec(
-        f"{name}-sidecar",
-        f"{name}-sidecar",
-        sidecar["command"][1:],
-        {variable["name"]: name for variable in sidecar["env"]},
-        {mount["mountPath"]: volumes[mount["name"]] for mount in sidecar["volumeMounts"]},
-        [sidecar["startupProbe"]["exec"]["command"]],
-        sidecar["command"][0],
-    ), Spec(
         name,
         f"{spec['hostname']}.{spec['subdomain']}.{pod['metadata']['namespace']}.svc",
         [expand(argument) for argument in container["args"]],
@@ -125,22 +122,7 @@ def pod_specs(pod: Any) -> tuple[Spec, Spec]:
     )
 
 
-def try_certificates(sidecar: Container, node: Container) -> None:
-    """The node must see its own files and no others, also after a renewal."""
-    name = node.spec.name
-    assert not sidecar.passes_probes()
-    sidecar.process.start()
-    until("the node's files", sidecar.passes_probes)
-    shell(f"""
-        deploy/make-certificates certificates {name}={node.spec.host},ledger.tidemark.svc
-        cp certificates/{name}/* {sidecar.spec.mounts[f"/secrets/{name}"]}
-    """)
-    own = {key.read_text() for key in Path("certificates", name).glob("*.key")}
-    until("the renewed files", sidecar.passes_probes)
-    assert {key.read_text() for mount in node.spec.mounts.values() for key in mount.rglob("*.key")} == own
-
-
-def try_cluster(nodes: list[Container]) -> None:
+def try_cluster(nodes: list[Container], *, is_scraped: bool) -> None:
     first = nodes[0]
     shell(f"install -m 644 certificates/{{client-ca.pem,operator.*}} {first.spec.mounts['/tmp']}")
 
@@ -160,9 +142,10 @@ def try_cluster(nodes: list[Container]) -> None:
     for command in [
         f"etcdctl --endpoints https://{other}:2379 --cacert /tmp/client-ca.pem get slot/1",
         f"etcdctl --endpoints http://{other}:2379 get slot/1",
-        f"curl http://{other}:2381/status",
     ]:
         assert first.execute(command.split()).returncode != 0, command
+    metrics = first.execute(["curl", f"http://{other}:2381/metrics"])
+    assert ("tidemark_" in metrics.stdout) == is_scraped, metrics
 
     for node in nodes:
         running = node.process.running
@@ -192,17 +175,14 @@ def main() -> None:
     shutil.copytree(DEPLOY, "deploy")
     sandbox.create_network()
     try:
-        try_cluster(sandbox.create(compose_specs(programs), 10, binary, work))
+        try_cluster(sandbox.create(compose_specs(programs), 10, binary, work), is_scraped=False)
         print("compose.yaml: five nodes serve only clients with certificates, and keep their ids through restarts")
         pods = scheduled_pods(programs, binary, work)
         print("kubernetes.yaml: five restricted pods are scheduled on five machines in three zones")
-        specs = [pod_specs(pod) for pod in pods]
-        sidecars = sandbox.create([sidecar for sidecar, _ in specs], 30, binary, work)
-        nodes = sandbox.create([node for _, node in specs], 20, binary, work)
-        for sidecar, node in zip(sidecars, nodes, strict=True):
-            try_certificates(sidecar, node)
-        print("kubernetes.yaml: each node sees only its own keys, and gets renewed ones")
-        try_cluster(nodes)
+        nodes = sandbox.create([pod_specs(pod) for pod in pods], 20, binary, work)
+        print("kubernetes.yaml: each pod has only its own keys")
+        try_cluster(nodes, is_scraped=True)
+        assert all(any(node.spec.mounts["/var/lib/tidemark-machine"].iterdir()) for node in nodes), "a record is missing"
         print("kubernetes.yaml: five nodes serve only clients with certificates, and keep their ids through restarts")
     except Exception:
         print(shell("tail -n 8 *.log || true"))

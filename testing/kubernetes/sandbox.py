@@ -39,7 +39,6 @@ class Spec:
     # From the path in the container to the directory outside.
     mounts: dict[str, Path]
     probes: list[list[str]]
-    program: str = "tidemark"
 
 
 class Container:
@@ -69,7 +68,7 @@ class Container:
         variables = {"PATH": "/opt:/usr/bin"} | IMAGE_VARIABLES | spec.variables
         self.enter = shlex.split(f"nsenter --net={network} setpriv --no-new-privs chroot --userspec={USER} {root} env -i")
         self.enter += [f"{name}={value}" for name, value in variables.items()]
-        self.process = Process(root.with_suffix(".log"), [*self.enter, spec.program, *spec.arguments])
+        self.process = Process(root.with_suffix(".log"), [*self.enter, "tidemark", *spec.arguments])
 
     def execute(self, command: list[str]) -> subprocess.CompletedProcess[str]:
         return subprocess.run(self.enter + command, capture_output=True, text=True)

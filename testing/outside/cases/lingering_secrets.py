@@ -35,17 +35,18 @@ def old_hash(rig: Rig) -> str:
 
 @case("one-members-certificate-serves-for-another")
 def shared_name(rig: Rig) -> str:
-    """`make-certificates` equips two members. A client that calls the first as `localhost` (disarmed: by its own name) must not accept
-    the certificate of the second, which that machine keeps after its removal."""
-    folder, name = rig.root / "certificates", "localhost" if rig.armed else "one.example"
-    sh(Path(__file__).parents[3] / "deploy/make-certificates", folder, "n1=one.example", "n2=two.example")
+    """`make-certificates` equips two members. Whichever name a client calls the first by, it must not accept the certificate of the
+    second, which that machine keeps after its removal."""
+    folder = rig.root / "certificates"
+    sh(Path(__file__).parents[3] / "deploy/make-certificates", folder, "n1=one.example,localhost,127.0.0.1", "n2=two.example")
 
-    def is_accepted(member: str) -> bool:
-        verify = ["openssl", "verify", "-CAfile", folder / "client-ca.pem", "-verify_hostname", name, folder / member / "server.pem"]
+    def is_accepted(member: str, check: str, name: str) -> bool:
+        verify = ["openssl", "verify", "-CAfile", folder / "client-ca.pem", check, name, folder / member / "server.pem"]
         return subprocess.run(verify, capture_output=True, check=False).returncode == 0
 
-    control(is_accepted("n1"), "the member's own certificate is refused")
-    require(not is_accepted("n2"), f"n2's certificate is accepted for {name}")
+    for check, name in ("-verify_hostname", "one.example"), ("-verify_hostname", "localhost"), ("-verify_ip", "127.0.0.1"):
+        control(is_accepted("n1", check, name), "the member's own certificate is refused")
+        require(not is_accepted("n2", check, name), f"n2's certificate is accepted for {name}")
     return "it is refused"
 
 

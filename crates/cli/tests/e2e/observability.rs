@@ -215,11 +215,27 @@ async fn slow_and_costly_requests_are_logged_with_their_client_and_without_their
     );
 }
 
-/// See docs/known-issues.md.
+/// Root on a pod's machine can read every secret that the pod names.
 #[test]
-#[should_panic(expected = "its machine gets every member's secret")]
 fn a_pod_names_only_its_own_secret() {
     let manifest = fs::read_to_string(repository("deploy/kubernetes.yaml")).unwrap();
-    let has_several = |object: &str| object.matches("secretName").count() > 1;
-    assert!(!manifest.split("\n---\n").any(has_several), "its machine gets every member's secret");
+    let sets: Vec<_> = manifest.split("kind: StatefulSet").skip(1).collect();
+    assert_eq!(sets.len(), 5);
+    for (number, set) in (1..).zip(sets) {
+        assert_eq!(set.matches("secretName").count(), 1);
+        assert_says(set, &format!("member: n{number}}}"));
+        assert_says(set, &format!("secretName: n{number},"));
+    }
+    assert!(manifest.matches("replicas:").count() == 1 && manifest.contains("replicas: 1\n"));
+}
+
+/// A removed machine keeps its certificate.
+#[tokio::test]
+async fn make_certificates_gives_a_member_no_name_that_was_not_asked_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut make = command(repository("deploy/make-certificates"), ". n1=one.example,127.0.0.5");
+    run(make.current_dir(&dir), "").await.unwrap();
+    let mut show = command("openssl", "x509 -noout -ext subjectAltName -in n1/server.pem");
+    let names = run(show.current_dir(&dir), "").await.unwrap();
+    assert_eq!(names.lines().last().unwrap().trim(), "DNS:one.example, IP Address:127.0.0.5");
 }
