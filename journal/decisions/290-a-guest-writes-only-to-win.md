@@ -27,6 +27,8 @@ Another attempt must put the newest call's value into the key before its turn, a
 
 ## What no server can fix
 
+This argument was wrong: [a node can ask its client](380-asking-the-client.md).
+
 Take two runs. In the first, a client sends Campaign(x) to node A, wins, and then sends Campaign(y) to node B. etcd's API requires that the election shows y.
 In the second, it sends Campaign(y) to B first. The network delays that call and loses its cancellation. The client sends Campaign(x) to A and wins, and the first call then arrives.
 A request has only a name, a lease and a value, and gRPC's deadline counts from its arrival. So the nodes get the same bytes at the same times in both runs, and must show y in the second too.

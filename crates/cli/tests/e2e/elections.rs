@@ -1,11 +1,13 @@
 //! The `Lock` and `Election` services.
 
 use etcd_client::{
-    Client, Compare, CompareOp, ConnectOptions, GetOptions, LockOptions, LockResponse, PutOptions,
-    Txn, TxnOp,
+    Client, Compare, CompareOp, ConnectOptions, GetOptions, LockOptions, LockResponse,
+    ProclaimOptions, PutOptions, Txn, TxnOp,
 };
 use futures_util::future::join_all;
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
 use crate::cluster::Cluster;
@@ -341,6 +343,116 @@ async fn of_two_campaigns_with_one_lease_the_later_value_stays_whichever_wins_la
         }
         client.lease_revoke(lease).await.unwrap();
     }
+}
+
+/// A client, and the test's two ends of its link to a node. The link carries only what the test passes on.
+struct Link {
+    client: Client,
+    near: TcpStream,
+    far: TcpStream,
+}
+
+impl Link {
+    async fn to(node: &Node) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::connect([listener.local_addr().unwrap().to_string()], None);
+        let client = client.await.unwrap();
+        let mut kv = client.kv_client();
+        let mut first = tokio::spawn(async move { kv.get("nothing", None).await.unwrap() });
+        let mut near = within_limit("the client", listener.accept()).await.unwrap().0;
+        let mut far = TcpStream::connect(&node.client).await.unwrap();
+        tokio::select! {
+            _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link has closed"),
+            _ = &mut first => {}
+        }
+        Self { client, near, far }
+    }
+
+    /// Takes what the client sends, up to the request with the value "given up".
+    async fn hold_request(&mut self) -> Vec<u8> {
+        let mut held = Vec::new();
+        while !held.windows(8).any(|it| it == b"given up") {
+            assert!(within_limit("the request", self.near.read_buf(&mut held)).await.unwrap() > 0);
+        }
+        held
+    }
+
+    /// Delivers a request and nothing after it, and waits until the node has sent a ping or answered the call.
+    async fn deliver(&mut self, request: &[u8]) {
+        const HEADERS: u8 = 1;
+        const PING: u8 = 6;
+        self.far.write_all(request).await.unwrap();
+        loop {
+            let mut header = [0; 9];
+            within_limit("a frame", self.far.read_exact(&mut header)).await.unwrap();
+            if matches!(header[3], HEADERS | PING) {
+                return;
+            }
+            let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
+            self.far.read_exact(&mut vec![0; length as usize]).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_arrives_after_its_retry_and_whose_cancellation_is_lost_replaces_no_value() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    for proclaims in [false, true] {
+        let (lease, mut link) = (grant(&client).await, Link::to(&cluster.nodes[0]).await);
+        let won = client.campaign("berth", "first", lease).await.unwrap();
+        let options = ProclaimOptions::new().with_leader(won.leader().unwrap().clone());
+        let call = async move |mut client: Client, value: &'static str| {
+            if proclaims {
+                client.proclaim(value, Some(options)).await.map(drop)
+            } else {
+                client.campaign("berth", value, lease).await.map(drop)
+            }
+        };
+        let given_up = tokio::spawn(call.clone()(link.client.clone(), "given up"));
+        let request = link.hold_request().await;
+        given_up.abort();
+        call(client.clone(), "new").await.unwrap();
+        link.deliver(&request).await;
+        client.put("later", "", None).await.unwrap();
+        assert_eq!(client.leader("berth").await.unwrap().kv().unwrap().value(), b"new");
+        client.lease_revoke(lease).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_campaign_over_json_replaces_no_other_value_of_its_lease() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let (lease, curl) = (grant(&client).await, Curl::new(&cluster.nodes[0].client, ""));
+    let request = |value| json!({"name": base64("berth"), "lease": lease, "value": base64(value)});
+    for _ in 0..2 {
+        curl.call("election/campaign", request("ada")).await;
+    }
+    let (status, refusal) = curl.post("election/campaign", &request("ben")).await;
+    assert_eq!((status, &refusal["code"]), (400, &json!(9)));
+    assert_says(&refusal.to_string(), "give the same value");
+    assert_eq!(client.leader("berth").await.unwrap().kv().unwrap().value(), b"ada");
+}
+
+/// The put stands for the write of an earlier call, which was held up after its client had answered the ping.
+#[tokio::test]
+async fn a_retry_that_found_its_value_does_not_win_with_another() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let held = lock(&client, grant(&client).await).await.unwrap().unwrap();
+    let (lease, mut candidate) = (grant(&client).await, client.clone());
+    let (key, options) = (format!("berth/{lease:x}"), PutOptions::new().with_lease(lease));
+    client.put(&*key, "new", Some(options.clone())).await.unwrap();
+    let retry = tokio::spawn(async move { candidate.campaign("berth", "new", lease).await });
+    await_waiters(&cluster.nodes[0], 1).await;
+    client.put(key, "given up", Some(options)).await.unwrap();
+    client.unlock(held.key()).await.unwrap();
+    let failure = within_limit("the retry", retry).await.unwrap().unwrap_err();
+    assert_says(&failure.to_string(), "may stay in the queue");
+
+    client.campaign("berth", "new", lease).await.unwrap();
+    assert_eq!(client.leader("berth").await.unwrap().kv().unwrap().value(), b"new");
 }
 
 /// Each join reads the long queue, so most are still under way when the node is told to stop.

@@ -8,6 +8,7 @@ pub(in crate::api) mod audit;
 pub(crate) mod caller;
 pub(in crate::api) mod decode;
 pub(in crate::api) mod inbox;
+pub(in crate::api) mod pings;
 pub(in crate::api) mod requester;
 pub(in crate::api) mod shared_read;
 pub(in crate::api) mod stopwatch;

@@ -23,8 +23,10 @@ use tokio::task::yield_now;
 
 use super::budget::{Account, Charge, Pool};
 use super::call::Outgoing;
+use super::call::pings::Pings;
 use super::dispatch::{self, Dispatcher, Receiving};
 use super::gateway::{self, Gateway, Http2Requests};
+use super::services::locks;
 use crate::api::connection::socket::Socket;
 use crate::api::dispatch::interruptions::{EVICTED, Interruptions, sleep};
 use crate::net::tls::Stream;
@@ -59,7 +61,8 @@ impl Connection {
         let Self { dispatcher, gateway, mut stopping } = self;
         let (socket, Dispatcher { account, service, .. }) = (Socket::new(stream), &*dispatcher);
         socket.put_back(unread);
-        let Some(http2) = handshake(socket.clone(), account.streams_max(), &service.aside).await?
+        let Some(mut http2) =
+            handshake(socket.clone(), account.streams_max(), &service.aside).await?
         else {
             return Ok(());
         };
@@ -68,6 +71,7 @@ impl Connection {
             dispatcher: Arc::clone(&dispatcher),
             json: Http2Requests::new(gateway, Arc::clone(&dispatcher)),
             socket,
+            pings: Arc::new(Pings::new(http2.ping_pong().expect("it is taken only here"))),
             http2,
             tables,
             has_calls: false,
@@ -128,6 +132,7 @@ struct Turns {
     dispatcher: Arc<Dispatcher>,
     json: Http2Requests,
     socket: Socket,
+    pings: Arc<Pings>,
     http2: Http2,
     tables: StreamTables,
     has_calls: bool,
@@ -148,10 +153,13 @@ impl Turns {
         let is_open = socket.corked(cx, ends, !self.has_backlog, |cx| {
             self.has_backlog = false;
             while let Poll::Ready(next) = self.http2.poll_accept(cx) {
-                let Some(Ok((request, respond))) = next else { return false };
+                let Some(Ok((mut request, respond))) = next else { return false };
                 let is_admitted = if gateway::is_for_gateway(&request) {
                     self.json.admit(request, respond, receiving)
                 } else {
+                    if locks::may_ping(request.uri().path()) {
+                        request.extensions_mut().insert(Arc::clone(&self.pings));
+                    }
                     self.dispatcher.admit(request, respond, receiving)
                 };
                 self.has_calls |= is_admitted;

@@ -10,7 +10,7 @@ use tidemark_etcd::election::{
 use tidemark_etcd::pb::{RangeRequest, ResponseHeader, TxnRequest, WatchCreateRequest};
 use tidemark_kv::Refusal;
 
-use super::queue::{self, if_then, is_queued};
+use super::queue::{self, if_then, is_queued, is_written_at};
 use super::session::Session;
 use crate::api::budget::Pool;
 
@@ -26,13 +26,27 @@ pub(super) async fn campaign(
     }
 }
 
+/// Like a `Campaign`, it writes only over a row that it saw before its client [proved](Session::prove_wanted) to be still
+/// there. Over JSON nothing can prove that, so it may land late, as any put may.
 pub(super) async fn proclaim(
     session: &mut Session,
     request: ProclaimRequest,
 ) -> Result<ProclaimResponse, Failure> {
     let place = request.leader.ok_or(LockError::MissingLeaderKey)?;
-    let reply =
-        session.txn(if_then(is_queued(&place), vec![queue::put(&place, request.value)])).await?;
+    let put = vec![queue::put(&place, request.value)];
+    if session.can_ping() {
+        let look = if_then(is_queued(&place), vec![queue::get(&place)]);
+        while let Some(own) = queue::row(&session.txn(look.clone()).await?, 0) {
+            session.prove_wanted().await?;
+            let is_unchanged = is_written_at(&place, own.mod_revision);
+            let reply = session.txn(if_then(is_unchanged, put.clone())).await?;
+            if reply.succeeded {
+                return Ok(ProclaimResponse { header: reply.header });
+            }
+        }
+        return Err(LockError::NotLeader.into());
+    }
+    let reply = session.txn(if_then(is_queued(&place), put)).await?;
     if reply.succeeded {
         Ok(ProclaimResponse { header: reply.header })
     } else {

@@ -13,6 +13,11 @@ use tidemark_etcd::{method, pb};
 use self::session::{Session, handler};
 use crate::api::services::handler::Handler;
 
+/// Whether a method needs its connection's pings, among the extensions of its request.
+pub(in crate::api) fn may_ping(path: &str) -> bool {
+    matches!(path, method::CAMPAIGN | method::PROCLAIM)
+}
+
 pub(in crate::api) fn method(head: &Parts, needs_leader: bool) -> Option<Handler> {
     Some(match head.uri.path() {
         method::LOCK => handler(head, |session, request| Box::pin(lock(session, request))),

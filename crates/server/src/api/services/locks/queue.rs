@@ -7,7 +7,8 @@
 //! - A call that gives up deletes the key only if nobody else has ever written it. The mutex of Go's client 3.4 never looks at
 //!   its key again, and would win without it. So a call that finds the key is a *guest*: it never deletes the key, and
 //!   joins anew if its creator withdraws. The value of one guest [does not count](Contender::withdrawal) as such a write.
-//! - A call writes its value once, as it joins, and only over a row that it has seen while its client was still there.
+//! - A call writes its value once, as it joins, and only over a row that it saw before its client [proved](Session::prove_wanted)
+//!   to be still there.
 
 use std::time::Duration;
 
@@ -53,6 +54,7 @@ pub(super) async fn acquire(
         value,
         owned_at: None,
         joined_at: 0,
+        has_found_value: false,
         unwritten_through: None,
     };
     match contender.win().await {
@@ -74,6 +76,8 @@ struct Contender<'a> {
     owned_at: Option<i64>,
     /// The `mod_revision` of the key as it joined.
     joined_at: i64,
+    /// Whether it has joined without a write, because the key had its value.
+    has_found_value: bool,
     /// The revision of its last look at the key, unless that had been written since it joined.
     unwritten_through: Option<i64>,
     /// Whether every adoption since the call began has written the key. Under a leader of version 0.1, none does.
@@ -100,6 +104,11 @@ enum End {
     /// The key is gone, and another call may have won with it. The client may then have given up this one long ago, and
     /// would never release what it won.
     MayBeReleased,
+    /// The call found its value in the key, which has another by its turn.
+    ///
+    /// The key has x. A call with y is held up between its proof and its write, and is cancelled. Its retry with x finds
+    /// nothing to write, so the late write still applies. If the retry won, the election would publish y.
+    Overwritten,
 }
 
 impl Contender<'_> {
@@ -116,6 +125,10 @@ impl Contender<'_> {
             };
             match self.wait().await? {
                 End::Won(header) => return Ok(header),
+                End::Overwritten => {
+                    let why = "another call with this lease has replaced the value";
+                    return Err(Failure::Unavailable(why.to_owned()));
+                }
                 End::Withdrawn if may_join_anew && !self.may_be_superseded().await? => {}
                 End::Withdrawn | End::MayBeReleased
                     if may_join_anew && self.session.is_open(self.place.lease).await =>
@@ -148,6 +161,7 @@ impl Contender<'_> {
     async fn join(&mut self) -> Result<Entrance, Failure> {
         let put = put(&self.place, self.value.clone().unwrap_or_default());
         let (mut seen_at, mut head) = (0, Some(range(keys_only(oldest(&self.place.name)))));
+        self.has_found_value = false;
         loop {
             match self.write(seen_at, put.clone(), head.clone()).await {
                 Ok(reply) if row(&reply, 2).is_some_and(|oldest| oldest.key == self.place.key) => {
@@ -160,11 +174,18 @@ impl Contender<'_> {
                         if self.has_joined()
                             || self.value.as_ref().is_none_or(|value| *value == own.value) =>
                     {
+                        self.has_found_value = self.value.as_ref() == Some(&own.value);
                         self.place.rev = own.create_revision;
                         self.note_joined(own.mod_revision);
                         return Ok(Entrance::Found);
                     }
-                    own => seen_at = own.map_or(0, |own| own.mod_revision),
+                    Some(own) => {
+                        seen_at = own.mod_revision;
+                        // Its value may be large, and nothing is charged for that during the wait.
+                        drop(reply);
+                        self.session.prove_wanted().await?;
+                    }
+                    None => seen_at = 0,
                 },
                 // A write that reads a long queue is costly, and conflicts with every other that joins it.
                 Err(Failure::Overloaded | Failure::Refused(Refusal::Contended))
@@ -226,11 +247,10 @@ impl Contender<'_> {
     fn withdrawal(&self, previous: Option<&KeyValue>) -> Undo {
         let place = &self.place;
         let despite_retry = self.value.clone().zip(previous).map(|(value, previous)| {
-            let has_own_value = equals(&place.key, CompareTarget::Value, TargetUnion::Value(value));
             let compare = vec![
                 is_queued(place),
                 equals(&place.key, CompareTarget::Version, TargetUnion::Version(2)),
-                Compare { result: CompareResult::NotEqual.into(), ..has_own_value },
+                lacks(place, value),
                 is_created_at(&Bytes::copy_from_slice(&previous.key), previous.create_revision),
             ];
             let txn = TxnRequest {
@@ -292,12 +312,23 @@ impl Contender<'_> {
             {
                 return Ok(End::Won(seen.header));
             } else {
+                if self.is_overwritten(own).await? {
+                    return Ok(End::Overwritten);
+                }
                 let written = self.write(own.mod_revision, touch(&self.place), None).await?;
                 if written.succeeded {
                     return Ok(End::Won(written.header));
                 }
             }
         }
+    }
+
+    /// Whether the key is still queued as `own`, and lacks the value that the call found there.
+    async fn is_overwritten(&mut self, own: &KeyValue) -> Result<bool, Failure> {
+        let may_differ = self.has_found_value && own.mod_revision != self.joined_at;
+        let Some(value) = self.value.clone().filter(|_| may_differ) else { return Ok(false) };
+        let compare = vec![is_written_at(&self.place, own.mod_revision), lacks(&self.place, value)];
+        Ok(insist(self.session, TxnRequest { compare, ..Default::default() }).await?.succeeded)
     }
 }
 
@@ -346,7 +377,12 @@ fn is_created_at(key: &Bytes, revision: i64) -> Compare {
     equals(key, CompareTarget::Create, TargetUnion::CreateRevision(revision))
 }
 
-fn is_written_at(place: &LeaderKey, revision: i64) -> Compare {
+fn lacks(place: &LeaderKey, value: Bytes) -> Compare {
+    let has_it = equals(&place.key, CompareTarget::Value, TargetUnion::Value(value));
+    Compare { result: CompareResult::NotEqual.into(), ..has_it }
+}
+
+pub(super) fn is_written_at(place: &LeaderKey, revision: i64) -> Compare {
     equals(&place.key, CompareTarget::Mod, TargetUnion::ModRevision(revision))
 }
 
@@ -381,7 +417,7 @@ pub(super) fn delete(key: Bytes) -> RequestOp {
     }
 }
 
-fn get(place: &LeaderKey) -> RequestOp {
+pub(super) fn get(place: &LeaderKey) -> RequestOp {
     range(keys_only(RangeRequest { key: place.key.clone(), ..Default::default() }))
 }
 

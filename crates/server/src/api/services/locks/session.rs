@@ -23,6 +23,7 @@ use crate::api::backend::Backend;
 use crate::api::budget::{Charge, Pool};
 use crate::api::call::caller::{Terms, encoded, mismatched_reply};
 use crate::api::call::decode;
+use crate::api::call::pings::Pings;
 use crate::api::call::requester::Requester;
 use crate::api::call::{Replies, shutting_down};
 use crate::api::service::Service;
@@ -44,7 +45,7 @@ pub(super) fn handler<Q: Message + Default + 'static, A: Message + 'static>(
     head: &Parts,
     serve: Serve<Q, A>,
 ) -> Handler {
-    let timeout = timeout_of(head);
+    let (timeout, pings) = (timeout_of(head), head.extensions.get().cloned());
     Handler::new(async move |service, mut call| {
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         let request = match call.request().await.and_then(decode::flat) {
@@ -62,6 +63,7 @@ pub(super) fn handler<Q: Message + Default + 'static, A: Message + 'static>(
             service,
             requester,
             replies,
+            pings,
             stopping,
             deadline,
             undo: None,
@@ -84,6 +86,8 @@ pub(super) struct Session {
     service: Arc<Service>,
     requester: Requester,
     replies: Replies,
+    /// A call that came as JSON has none.
+    pings: Option<Arc<Pings>>,
     stopping: watch::Receiver<bool>,
     deadline: Option<Instant>,
     undo: Option<Undo>,
@@ -187,6 +191,25 @@ impl Session {
             return Err(LockError::DeadlineExceeded.into());
         }
         Ok(())
+    }
+
+    /// Whether [`Self::prove_wanted`] can ask the client.
+    pub fn can_ping(&self) -> bool {
+        self.pings.is_some()
+    }
+
+    /// Fails unless the client still wanted this call at some time after now. Over a dead link, it waits until the call ends.
+    ///
+    /// A `Campaign` reaches a paused node, and its cancellation is lost. Its retry wins elsewhere with another value. The
+    /// node resumes, and has no sign that its call is the older. Unless it asked, it would replace the winner's value.
+    pub async fn prove_wanted(&mut self) -> Result<(), Failure> {
+        let Some(pings) = self.pings.clone() else {
+            let why = "this lease campaigns with another value already, and over JSON this call may be the older: \
+                       give the same value, resign first, or use a new lease";
+            return Err(Failure::Rejected(why.to_owned()));
+        };
+        self.while_wanted(pings.round_trip()).await?.map_err(|_| Failure::Abandoned)?;
+        self.check_wanted()
     }
 
     /// Sets memory aside for the next reply, if there is that much now.
