@@ -25,7 +25,6 @@ These notes are model-labelled. They come from reading the code, and are untried
 - **Leases that fall due together** are held to 50,000 a second by `DEADLINES_PER_SECOND_MAX`, which leaves room for clients' writes. Each needs its own rows removed, so only a faster write path would help.
 - **A history on a member that is down** was a lead, and seems to be no bug. `Observe` and a long range end with `UNAVAILABLE`, and neither skips nor invents anything.
 - **Returned batches are queued in reverse.** No order of concurrent writes is promised, and only writes that were already in the window can overtake. It was left alone.
-- **A proxied watch** falls silent if its stream ends with any other code than `UNAVAILABLE`. We [saw and fixed that](bugs/a-proxied-watch-fell-silent-on-a-removed-member.md) for a removed node. At the limit on watches it is untried. There, `UNAVAILABLE` would make the proxy create all its watchers again, for ever.
 
 ## Rescues
 

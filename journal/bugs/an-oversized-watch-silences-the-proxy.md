@@ -11,4 +11,4 @@ The low limit had bounded two things, which now have their own bounds. A request
 
 **Tests** The case, `a_watch_with_bounds_as_long_as_etcd_takes_is_served_beside_the_others_of_its_stream` and `a_deframer_lets_go_of_the_buffer_of_a_large_message`.
 
-**Cost** A watcher is charged for its keys, so about 60 of the largest reach a node's limit on watches at the default `--memory-limit`, where it took 1,800. The proxy drops that error too, which is a known issue.
+**Cost** A watcher is charged for its keys, so about 60 of the largest reach a node's limit on watches at the default `--memory-limit`, where it took 1,800. The proxy would drop that error too, so [its new watcher waits for room](../decisions/381-the-proxy-omits-a-header.md).

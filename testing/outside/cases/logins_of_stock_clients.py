@@ -98,35 +98,33 @@ def node_watch_beside_a_revoked_one(rig: Rig) -> str:
 
 @case("proxied-watch-outlasts-its-right")
 def shared_proxied_watch(rig: Rig) -> str:
-    """Root watches the slots through the proxy (disarmed: does not), and then ada does. She loses her role, and must see no later sale."""
+    """Root watches the slots through the proxy (disarmed: does not), and then ada does. She loses her role, and must see no later sale.
+    Her watch must not stay open in silence either."""
     site, as_root = with_reader(rig)
     watches = []
     for name in ("root", "ada") if rig.armed else ("ada",):
         watches.append(Watch(logged_in(PROXY, name), "slot/"))
         time.sleep(2)
-    control(until(lambda: site.put("slot/1") or len(watches[-1].events) > 2, 10), "the watch shows nothing")
+    control(until(lambda: site.put("slot/1") or len(watches[-1].events) > 2 or watches[-1].ended, 10), "the watch shows nothing")
     sh(*as_root, "user", "revoke-role", "ada", "reader")
     time.sleep(7)
     site.put("slot/2")
     require(not until(lambda: ("slot/2", b"sold") in watches[-1].events, 5), "ada is shown a sale 7 s after she has lost her right")
+    require(watches[-1].ended, "her watch is open, and silent")
     return f"her watch has ended as {watches[-1].ended}"
 
 
-def watches_notice_revocations(site: Deployment, as_root: list[str], address: str) -> str:
-    def is_silent(prefix: str) -> bool:
-        watch = Watch(logged_in(address, "ada"), prefix)
-        control(until(lambda: site.put(f"{prefix}1") or watch.events, 15), "the watch shows nothing")
-        sh(*as_root, "user", "revoke-role", "ada", "reader")
-        time.sleep(8)
-        sh(*as_root, "user", "grant-role", "ada", "reader")
-        site.put(f"{prefix}2")
-        has_news = until(lambda: watch.ended or (f"{prefix}2", b"sold") in watch.events, 15)
-        watch.call.cancel()
-        return not has_news
-
-    silent = sum(is_silent(f"slot/{i}/") for i in range(4))
-    require(not silent, f"{silent} of 4 watches are open, and have missed a sale for 15 s")
-    return "each watch has ended or gone on"
+def watches_end_with_users(site: Deployment, address: str) -> str:
+    earlier = [Watch(Client(address), f"slot/{i}/") for i in range(4)]
+    for i, watch in enumerate(earlier):
+        control(until(lambda i=i, watch=watch: site.put(f"slot/{i}/1") or watch.events, 15), "the watch shows nothing")
+    site.turn_users_on()
+    watches = earlier + [Watch(logged_in(address, "root"), f"slot/{i}/") for i in range(4)]
+    for i in range(4):
+        site.put(f"slot/{i}/2")
+    require(until(lambda: all(it.ended for it in watches), 15), lambda: f"some watches are open: {[it.ended for it in watches]}")
+    require(not any(key.endswith("/2") for it in watches for key, _ in it.events), "a sale was shown while users were on")
+    return "each watch has ended"
 
 
 def relay(ip: str, port: int, delay: float) -> None:
@@ -157,31 +155,24 @@ def relay(ip: str, port: int, delay: float) -> None:
 
 @case("distant-proxy-is-not-recognised")
 def distant_proxy(rig: Rig) -> str:
-    """A proxy is a round trip of 70 ms from the nodes (disarmed: 2 ms), and nothing fails. Four times, a user watches through it, loses the
-    role for 8 s, and gets it back. Each watch must end, or show the next sale."""
-    site, as_root = with_reader(rig)
+    """A proxy is a round trip of 70 ms from the nodes (disarmed: 2 ms), and nothing fails. Four watches go through it before users are
+    turned on, and four after. Each must end."""
+    site = Deployment(rig, has_users=False)
     for n in site.nodes:
         relay(n.ip, 3379, 0.035 if rig.armed else 0.001)
     address, relays = "127.0.0.1:23791", ",".join(f"{n.ip}:3379" for n in site.nodes)
     site.spawn("far", "etcd", "grpc-proxy", "start", f"--endpoints={relays}", f"--listen-addr={address}", f"--data-dir={rig.root}/far")
-    return watches_notice_revocations(site, as_root, address)
+    return watches_end_with_users(site, address)
 
 
-@case("proxy-stops-probing", waits=120)
+@case("proxy-stops-probing")
 def proxy_stops_probing(rig: Rig) -> str:
-    """An idle proxy's probes stop by themselves. One node after another is then restarted (disarmed: none). Four times, a user watches
-    through the proxy, loses the role for 8 s, and gets it back. Each watch must end, or show the next sale."""
-    site, as_root = with_reader(rig)
-
-    def has_stopped() -> bool:
-        before = [n.log.read_text().count("__lostleader") for n in site.nodes]
-        time.sleep(5)
-        return all(before) and before == [n.log.read_text().count("__lostleader") for n in site.nodes]
-
-    print("the probes have stopped" if until(has_stopped, 120) else "the probes go on")  # they seldom stop on an idle machine
+    """One node after another is restarted (disarmed: none), after which an idle proxy may not have called them all. Four watches go
+    through it before users are turned on, and four after. Each must end."""
+    site = Deployment(rig, has_users=False)
     if rig.armed:
         restart_in_turn(site)
-    return watches_notice_revocations(site, as_root, PROXY)
+    return watches_end_with_users(site, PROXY)
 
 
 @case("old-passwords-keep-others-out-at-the-proxy")

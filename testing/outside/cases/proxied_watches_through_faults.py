@@ -48,10 +48,12 @@ def outage(rig: Rig) -> str:
 
 @case("proxied-watch-is-silent-after-a-slow-restart")
 def slow_restart(rig: Rig) -> str:
-    """A feed runs through the proxy, with users on (disarmed: off). All nodes are killed, and one is back 15 s before the others. The feed
-    must show the next sale, or have ended."""
-    site = Deployment(rig, has_users=rig.armed)
+    """A feed runs through the proxy, and users are then turned on (disarmed: they are not). All nodes are killed, and one is back 15 s
+    before the others. The feed must show the next sale, or have ended."""
+    site = Deployment(rig, has_users=False)
     feed = Feed(site)
+    if rig.armed:
+        site.turn_users_on()
     kill(site.nodes)
     start(site.nodes[:1])
     time.sleep(15)

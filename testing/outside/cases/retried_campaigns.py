@@ -1,16 +1,30 @@
-"""Campaigns that are given up and repeated, and watches whose token has expired. With CONTROL_ETCD=PROGRAM, they go to a real etcd."""
+"""Campaigns that are given up and repeated. With CONTROL_ETCD=PROGRAM, they go to a real etcd."""
 
 import os
 import signal
+import subprocess
 import time
 
 import grpc
 from cases import case
-from cases.locks_and_streams import ELECTION, call, grant, three
-from cases.lasting_logins import PROXY, Deployment
+from cases.locks_and_streams import ELECTION, build_go, call, grant, three
 from cases.stale_campaigns import Link
-from etcd import Client, LoggedIn, Message, Watch, encode, get_op, txn
-from rig import Node, Rig, by_role, control, endpoints, insist, require, serving, sh, start, until
+from etcd import Client, Message, encode, get_op, txn
+from rig import Node, Rig, by_role, control, endpoints, insist, require, serving, start, until
+
+ELECTOR = """package main
+
+import ("context"; "fmt"; "os"; "strconv"; "time"; "go.etcd.io/etcd/clientv3"; "go.etcd.io/etcd/clientv3/concurrency")
+
+func main() {
+	client, _ := clientv3.New(clientv3.Config{Endpoints: os.Args[1:2], DialTimeout: time.Minute})
+	lease, _ := strconv.ParseInt(os.Args[2], 10, 64)
+	session, _ := concurrency.NewSession(client, concurrency.WithLease(clientv3.LeaseID(lease)))
+	fmt.Println("ready")
+	fmt.Scanln()
+	fmt.Println(concurrency.NewElection(session, os.Args[3]).Campaign(context.Background(), "new"))
+}
+"""
 
 
 def campaign(client: Client, lease: int, value: str, timeout: float | None = None) -> grpc.Future:
@@ -114,6 +128,32 @@ def cancelled_retry(rig: Rig) -> str:
     return "all have left"
 
 
+@case("cancelled-campaign-beside-gos-election")
+def cancelled_beside_go(rig: Rig) -> str:
+    """A `Campaign` waits, and Go's own election joins with its lease and another value. The call is cancelled up to 12 ms after that
+    begins, or long after. The key of that election must stay, unless the election is told of an error."""
+    program, (leader, near, far), errors = build_go(rig, "elector", ELECTOR), three(rig), 0
+    join = near.etcd.channel.unary_unary(ELECTION + "Campaign").future
+    for turn in range(40):
+        name, lease = f"e{turn}", grant(near, 600)
+        join(encode((1, name), (2, grant(near, 600)), (3, "holder"))).result(10)
+        old = join(encode((1, name), (2, lease), (3, "old")))
+        control(until(lambda name=name: len(insist(near.etcd.get, f"{name}/").rows()) == 2, 10, 0.01), "the call has not joined")
+        go = subprocess.Popen([program, far.address, str(lease), name], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        go.stdout.readline()
+        time.sleep(0.1)
+        go.stdin.write(b"\n")
+        time.sleep(0.5 if turn < 4 else (turn - 4) / 3000)
+        old.cancel()
+        time.sleep(0.7)
+        errors += (has_ended := go.poll() is not None)
+        require(has_ended or b"new" in insist(leader.etcd.get, f"{name}/").rows().values(), f"in turn {turn}, the key of the waiting election is gone")
+        require(not has_ended or b"<nil>" not in go.stdout.read(), f"in turn {turn}, it won beside the holder")
+        go.kill()
+        go.wait()
+    return f"the key stayed in 40 turns, of which {errors} ended with an error"
+
+
 @case("three-cancelled-values-stay-in-the-election")
 def three_values(rig: Rig) -> str:
     """A candidate has three calls open with different values (disarmed: two), and cancels them in turn. It must leave the queue."""
@@ -171,30 +211,3 @@ def adopted_before_the_upgrade(rig: Rig, value: str) -> str:
     time.sleep(3)
     require(value.encode() in queue().values(), "the key of the waiting election is gone")
     return "the key stays"
-
-
-@case("proxied-watch-is-silent-after-a-day-and-a-restart", restarts=True)
-@case("proxied-watch-after-a-day-and-another-watch", restarts=False)
-def proxied_watch(rig: Rig, restarts: bool) -> str:
-    """A client watches through the proxy for 26 hours (disarmed: 20). Then the nodes are restarted in turn, or it asks for another watch.
-    The first watch must show the next sale, or end."""
-    site, client = Deployment(rig), Client(PROXY)
-    sh("etcdctl", f"--endpoints={site.direct}", *site.user, "user", "add", "ada:secret")
-    tokens = [insist(client.call, "Auth/Authenticate", encode((1, name), (2, "secret"))).one(2) for name in ["root", *["ada"] * 15]]
-    client.channel = LoggedIn(client.channel, tokens[0].decode())
-    watch = Watch(client, "slot/")
-    control(until(lambda: site.put("slot/1") or watch.events, 10), "the watch shows nothing")
-    site.let_hours_pass(26 if rig.armed else 20)
-    sh("etcdctl", f"--endpoints={site.direct}", *site.user, "role", "add", "unrelated")
-    site.put("slot/2")
-    require(until(lambda: ("slot/2", b"sold") in watch.events, 10), "the watch has not outlasted its token")
-    for n in site.nodes * restarts:
-        n.stop(signal.SIGTERM)
-        n.start()
-        time.sleep(4)
-    if not restarts:
-        Watch(client, "other/")
-        time.sleep(2)
-    site.put("slot/3")
-    require(until(lambda: ("slot/3", b"sold") in watch.events or watch.ended, 20), "the watch is open, and has missed a sale for 20 s")
-    return watch.ended or "the watch shows the sale"

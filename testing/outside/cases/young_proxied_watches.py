@@ -41,24 +41,6 @@ def with_reader(rig: Rig) -> tuple[Deployment, list[str]]:
     return site, as_root
 
 
-@case("young-proxied-watch-is-silent-after-a-revocation")
-def young_watch(rig: Rig) -> str:
-    """`etcdctl --user watch --rev=1` goes through the proxy, and its user loses the role before the first event or progress report (disarmed:
-    after an event). The role is then given back. The watch must end, or show the next sale."""
-    site, as_root = with_reader(rig)
-    words = "--user=ada:secret --keepalive-time=1h watch --prefix slot/ --rev=1"
-    watcher, shown = site.spawn("watcher", "etcdctl", f"--endpoints={PROXY}", *words.split())
-    control(until(lambda: any(watchers(n) == 1 for n in site.nodes), 10), "the watch has not begun")
-    if not rig.armed:
-        site.put("slot/1")
-    sh(*as_root, "user", "revoke-role", "ada", "reader")
-    time.sleep(2)
-    sh(*as_root, "user", "grant-role", "ada", "reader")
-    site.put("slot/2")
-    require(until(lambda: "slot/2" in shown.read_text() or watcher.poll() is not None, 20), "the watch is open, and has missed a sale for 20 s")
-    return f"the watcher says {shown.read_text()[-50:]!r}"
-
-
 @case("direct-watch-is-told-compacted-at-a-revocation")
 def direct_watch(rig: Rig) -> str:
     """Go's client calls a node directly, with both of the proxy's options (disarmed: one), and its user loses the role.

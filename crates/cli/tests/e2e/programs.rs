@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
@@ -135,6 +136,52 @@ async fn a_watch_through_etcds_proxy_gets_its_events() {
         }
         etcdctl(&at, "put slot ben").await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn once_users_are_on_etcds_proxy_ends_its_watches_and_refuses_new_ones() {
+    let cluster = Cluster::start(1, "").await;
+    let (_proxy, at) = start_proxy(&cluster).await;
+    let mut watcher = etcdctl_command(&at, "watch slot --rev 1").spawn().unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    while within_limit("an event", lines.next_line()).await.unwrap().unwrap() != "ada" {}
+    for arguments in ["user add root:secret", "auth enable", "--user root:secret put slot ben"] {
+        etcdctl(&cluster.endpoints(), arguments).await.unwrap();
+    }
+    while let Some(line) = within_limit("the watch's end", lines.next_line()).await.unwrap() {
+        assert_ne!(line, "ben");
+    }
+    let refusal = etcdctl(&at, "--user root:secret watch slot").await.unwrap_err();
+    assert_says(&refusal, "cannot watch while users are on");
+    assert_says(&etcdctl(&at, "--user root:secret get slot").await.unwrap(), "ben");
+}
+
+#[tokio::test]
+async fn at_the_limit_on_watchers_etcds_proxy_keeps_its_watches_and_a_new_one_waits_for_room() {
+    let cluster = Cluster::start(1, "--memory-limit 256MiB --buffer-memory 256MiB").await;
+    let (_proxy, at) = start_proxy(&cluster).await;
+    let (node, proxied) =
+        (&cluster.nodes[0], etcd_client::Client::connect([at], None).await.unwrap());
+    let watch = async |key: String| {
+        let mut stream = proxied.watch_client().watch(key, None).await.unwrap();
+        assert!(stream.message().await.unwrap().unwrap().created());
+        stream
+    };
+    let mut feed = within_limit("the feed", watch("slot".to_owned())).await;
+    let (mut large, mut keys) =
+        (Vec::new(), ('a'..='z').map(|it| it.to_string().repeat(1_000_000)));
+    let waiting = loop {
+        let mut next = Box::pin(watch(keys.next().expect("the limit was never reached")));
+        match tokio::time::timeout(Duration::from_secs(3), &mut next).await {
+            Ok(stream) => large.push(stream),
+            Err(_) => break next,
+        }
+    };
+    node.connect().await.put("slot", "ben", None).await.unwrap();
+    let sale = within_limit("the sale", feed.message()).await.unwrap().unwrap();
+    assert_eq!(sale.events()[0].kv().unwrap().value(), b"ben");
+    drop(large);
+    within_limit("the watch that waited", waiting).await;
 }
 
 #[tokio::test]

@@ -210,6 +210,9 @@ async fn a_watch_whose_token_has_ended_is_told_to_resume() {
 }
 
 const GO: (&str, &str) = ("user-agent", "grpc-go/1.33.3");
+/// etcd's Go client sends this too, and its proxy does not.
+const GO_CLIENT: (&str, &str) = ("client-api-version", "3.4");
+const NOT_PROXIED: &str = "cannot watch while users are on";
 
 /// A client without a login that names Go's gRPC library.
 pub fn like_go(node: &Node) -> Client {
@@ -237,24 +240,51 @@ async fn assert_ends_as_compacted(mut stream: Answers, cause: &str) {
 }
 
 #[tokio::test]
-async fn a_proxys_watch_whose_token_has_ended_gets_the_one_error_that_it_passes_on() {
+async fn with_users_on_a_proxys_watch_gets_the_one_error_that_it_passes_on_whatever_its_token() {
     let cluster = with_users(1).await;
-    let client = sales(&cluster.nodes[0]).with_login(None).with_metadata(&[GO, ("token", "ended")]);
-    assert_ends_as_compacted(watch_like_proxy(&client, 2).await, "invalid auth token").await;
+    let client = sales(&cluster.nodes[0]);
+    let ended = client.with_login(None).with_metadata(&[GO, ("token", "ended")]);
+    for client in [ended, client.with_metadata(&[GO])] {
+        for start in [2, 1, 0] {
+            assert_ends_as_compacted(watch_like_proxy(&client, start).await, NOT_PROXIED).await;
+        }
+    }
 }
 
 #[tokio::test]
-async fn a_proxys_watch_that_loses_its_right_is_resumed_and_gets_the_error_that_it_passes_on() {
+async fn a_proxys_watch_ends_when_users_are_turned_on_and_is_told_to_resume() {
     let cluster = with_users(1).await;
-    let client = sales(&cluster.nodes[0]).with_metadata(&[GO]);
-    let mut stream = watch_like_proxy(&client, 0).await;
-    let revision = next(&mut stream).await.unwrap().header.unwrap().revision;
-    as_root(&cluster.nodes[0], "role revoke-permission seller fare").await;
+    as_root(&cluster.nodes[0], "auth disable").await;
+    let mut stream = watch_like_proxy(&like_go(&cluster.nodes[0]), 0).await;
+    assert!(!next(&mut stream).await.unwrap().canceled);
+    etcdctl(&cluster.nodes[0].client, "auth enable").await.unwrap();
     as_root(&cluster.nodes[0], "put fare 9").await;
     assert_says(&format!("{:?}", next(&mut stream).await.unwrap_err()), "Unavailable");
+}
 
-    for start in [revision, 1, 0] {
-        assert_ends_as_compacted(watch_like_proxy(&client, start).await, DENIED).await;
+#[tokio::test]
+async fn of_all_counts_only_the_one_that_precedes_a_proxys_watch_is_refused() {
+    let cluster = with_users(1).await;
+    let (client, key) = (sales(&cluster.nodes[0]), "fare".into());
+    let check = pb::RangeRequest {
+        key,
+        serializable: true,
+        count_only: true,
+        limit: 1,
+        ..Default::default()
+    };
+    let proxy = client.with_metadata(&[GO]);
+    assert_says(&proxy.range(&check).await.unwrap_err().to_string(), NOT_PROXIED);
+    for direct in [client.with_metadata(&[GO, GO_CLIENT]), client] {
+        direct.range(&check).await.unwrap();
+    }
+    for other in [
+        pb::RangeRequest { serializable: false, ..check.clone() },
+        pb::RangeRequest { count_only: false, ..check.clone() },
+        pb::RangeRequest { keys_only: true, ..check.clone() },
+        pb::RangeRequest { limit: 0, ..check.clone() },
+    ] {
+        proxy.range(&other).await.unwrap();
     }
 }
 
@@ -280,7 +310,8 @@ async fn a_direct_watch_with_the_proxys_options_is_told_that_it_lacks_the_right(
     let cluster = with_users(1).await;
     as_root(&cluster.nodes[0], "role revoke-permission seller fare").await;
     let client = sales(&cluster.nodes[0]);
-    for client in [client.with_metadata(&[GO, ("hasleader", "true")]), client] {
+    let needs_leader = client.with_metadata(&[GO, ("hasleader", "true")]);
+    for client in [client.with_metadata(&[GO, GO_CLIENT]), needs_leader, client] {
         let refusal = next(&mut watch_like_proxy(&client, 2).await).await.unwrap();
         assert!(refusal.canceled && refusal.compact_revision == 0, "{refusal:?}");
         assert_says(&refusal.cancel_reason, DENIED);

@@ -178,12 +178,12 @@ impl Call {
         stream: SendResponse<Outgoing>,
         requester: Requester,
         (account, pool): (&Arc<Account>, Pool),
-        has_leader: bool,
+        refusal: impl FnOnce() -> Failure,
         metrics: &Metrics,
     ) -> Option<Self> {
         let mut respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
         let Ok(charge) = account.open_call(pool, CALL_BYTES) else {
-            let why = Failure::no_room(has_leader);
+            let why = refusal();
             metrics.failure(Cause::of(&why));
             metrics.calls.failed(method, &why);
             respond.fail(&why);
@@ -592,7 +592,7 @@ mod tests {
             respond,
             anybody(),
             (account, Pool::Calls),
-            has_leader,
+            || Failure::no_room(has_leader),
             &metrics,
         ));
         tokio::spawn(async move { server.accept().await.map(drop) });

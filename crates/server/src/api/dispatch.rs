@@ -46,7 +46,6 @@ impl Dispatcher {
     ) -> bool {
         let (head, body) = request.into_parts();
         let method = MethodId::of(head.uri.path());
-        let has_leader = self.service.backend.status.has_leader();
         let requester = self.credentials.requester(head.uri.path(), &head.headers);
         let call = Call::admit(
             method,
@@ -54,7 +53,7 @@ impl Dispatcher {
             respond,
             requester,
             (&self.account, route::pool_of(head.uri.path())),
-            has_leader,
+            || route::no_room(&head, &self.service),
             &self.service.metrics,
         );
         if call.is_none() {

@@ -11,6 +11,7 @@ use crate::api::services::handler::Handler;
 use crate::api::services::kv;
 use crate::api::services::kv::Kv;
 use crate::api::services::watch;
+use crate::api::services::watch::proxy::ProxySigns;
 use crate::api::services::{
     auth, cluster, health, lease, locks, maintenance, node, upgrade, vouch,
 };
@@ -37,8 +38,7 @@ impl Method {
             let why = Failure::Invalid("a gRPC call must use the HTTP method POST".to_owned());
             return Self::Other(Handler::refusing(why));
         }
-        let needs_leader =
-            head.headers.get(REQUIRE_LEADER_KEY).is_some_and(|value| value == "true");
+        let needs_leader = needs_leader(head);
         // A watch has a check of its own, which goes on for as long as it is open.
         if needs_leader && head.uri.path() != method::WATCH && !service.backend.status.has_leader()
         {
@@ -50,6 +50,19 @@ impl Method {
             Err(why) => Self::Other(Handler::refusing(why)),
         }
     }
+}
+
+fn needs_leader(head: &Parts) -> bool {
+    head.headers.get(REQUIRE_LEADER_KEY).is_some_and(|value| value == "true")
+}
+
+/// The error of a call for which there is no memory.
+pub(in crate::api) fn no_room(head: &Parts, service: &Service) -> Failure {
+    let why = Failure::no_room(service.backend.status.has_leader());
+    if head.uri.path() != method::WATCH {
+        return why;
+    }
+    ProxySigns::new(watch::Library::of(&head.headers), needs_leader(head)).ending(why)
 }
 
 /// The memory that a method's calls take. Leases are renewed, and an operator can act, although their own connection

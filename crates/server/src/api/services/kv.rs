@@ -16,6 +16,7 @@ use tidemark_kv::{Command, Record, Request, WriteMethod};
 use crate::api::call::decode;
 use crate::api::call::{Call, FRAME_BYTES_MAX};
 use crate::api::service::Service;
+use crate::api::services::watch::{Library, proxy};
 use crate::gate::{Gate, Gates};
 
 // `skip` is off by default, because etcd's clients expect a true count. With it, `etcdctl` got a
@@ -34,6 +35,7 @@ pub(in crate::api) struct Kv {
     decode: Decode,
     write: Option<WriteMethod>,
     is_command: bool,
+    may_be_proxy: bool,
     timeout: Option<Duration>,
 }
 
@@ -72,6 +74,8 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
             head.uri.path(),
             method::PUT | method::TXN | method::RANGE | method::DELETE_RANGE
         ),
+        may_be_proxy: head.uri.path() == method::RANGE
+            && Library::of(&head.headers) == Library::BareGo,
         timeout: timeout_of(head),
     }))
 }
@@ -170,6 +174,13 @@ impl Kv {
             Ok(request @ Request::Txn(_)) if is_large && request.is_wide() => {
                 let moved = Arc::clone(service);
                 service.aside.spawn(async move { moved.submit(call, request, self.timeout) });
+            }
+            Ok(Request::Range(range))
+                if self.may_be_proxy
+                    && proxy::precedes_watch(&range)
+                    && service.backend.store.policy().is_on() =>
+            {
+                call.fail(&proxy::refusal(), &service.metrics);
             }
             Ok(request) => service.submit(call, request, self.timeout),
             Err(Failure::Overloaded) => {

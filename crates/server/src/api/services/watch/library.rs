@@ -4,10 +4,16 @@ use http::HeaderMap;
 use http::header::USER_AGENT;
 use tidemark_etcd::pb::WatchCreateRequest;
 
+/// etcd's Go client sends this metadata with every call, from an interceptor.
+const GO_CLIENT_KEY: &str = "client-api-version";
+
 /// The gRPC library with which a call was made.
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::api) enum Library {
+    /// etcd's Go client.
     Go,
+    /// Go's gRPC library without that client's interceptors. etcd's gRPC proxy replaces them by its own.
+    BareGo,
     Node,
     Other,
 }
@@ -15,7 +21,13 @@ pub(in crate::api) enum Library {
 impl Library {
     pub fn of(headers: &HeaderMap) -> Self {
         match headers.get(USER_AGENT).and_then(|it| it.to_str().ok()) {
-            Some(agent) if agent.contains("grpc-go") => Self::Go,
+            Some(agent) if agent.contains("grpc-go") => {
+                if headers.contains_key(GO_CLIENT_KEY) {
+                    Self::Go
+                } else {
+                    Self::BareGo
+                }
+            }
             Some(agent) if agent.contains("grpc-node-js") => Self::Node,
             _ => Self::Other,
         }

@@ -13,13 +13,15 @@
 
 mod library;
 mod progress;
-mod proxy;
+pub(in crate::api) mod proxy;
 mod requests;
 mod rights;
 mod sending;
 
 use std::ops::ControlFlow;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_core::Failure;
@@ -28,6 +30,7 @@ use tidemark_etcd::pb::watch_request::RequestUnion;
 use tidemark_etcd::{grpc, pb};
 use tidemark_kv::auth::Policy;
 use tokio::task::yield_now;
+use tokio::time::{Sleep, sleep};
 
 pub(in crate::api) use self::library::Library;
 use self::progress::Confirmations;
@@ -42,6 +45,8 @@ use crate::api::watch_hub;
 
 /// What a stream takes beside its call and its watchers.
 const STREAM_BYTES: usize = 3 << 10;
+/// How often a watcher that waits for room tries again.
+const ROOM_PAUSE: Duration = Duration::from_millis(100);
 
 /// Accepts a `Watch` call, and hands it to the thread that runs every stream.
 pub(in crate::api) fn start(
@@ -50,19 +55,19 @@ pub(in crate::api) fn start(
     needs_leader: bool,
     library: Library,
 ) {
-    let signs = ProxySigns::new(library == Library::Go, needs_leader);
+    let signs = ProxySigns::new(library, needs_leader);
     let rights = Rights::new(call.requester().clone(), signs);
     if let Err(refusal) =
         watch_hub::access(&service.backend).and_then(|_| call.charge().settle(STREAM_BYTES))
     {
-        return call.fail(&rights.ending(refusal), &service.metrics);
+        return call.fail(&rights.signs.ending(refusal), &service.metrics);
     }
     let Some((requests, replies)) = call.into_stream() else { return };
     let mut stopping = service.stopping.subscribe();
     let shared = Arc::clone(service);
     service.readers.spawn(async move {
         let (hub, id) = (&shared.watches, shared.watches.open());
-        let mut stream = Stream { service: &shared, id, replies, rights, library, watcher_bytes: 0, reserving: None };
+        let mut stream = Stream { service: &shared, id, replies, rights, watcher_bytes: 0, reserving: None, waiting: None };
         let outcome = tokio::select! {
             biased;
             why = hub.failure(id) => Err(why),
@@ -70,7 +75,7 @@ pub(in crate::api) fn start(
             why = leaderless::until_too_long(|| *hub.has_leader.borrow()), if needs_leader => Err(why),
             outcome = stream.run(requests, needs_leader) => outcome,
         };
-        stream.replies.end(&outcome.map_err(|why| stream.rights.ending(why)));
+        stream.replies.end(&outcome.map_err(|why| stream.rights.signs.ending(why)));
         hub.close(id).await;
     });
 }
@@ -81,10 +86,13 @@ struct Stream<'a> {
     id: StreamId,
     replies: Replies,
     rights: Rights,
-    library: Library,
     /// How much of the call's charge is for its watchers.
     watcher_bytes: usize,
     reserving: Option<Reserving>,
+    /// The proxy's next watcher, if the node is at its limit on watchers, and the pause before its next try.
+    ///
+    /// An error would silence all the proxy's watchers. The stream's cancellations are served meanwhile, and make room.
+    waiting: Option<(Box<Asked>, Pin<Box<Sleep>>)>,
 }
 
 impl Stream<'_> {
@@ -114,8 +122,15 @@ impl Stream<'_> {
                 self.reserving = None;
                 both
             };
+            let asked = async {
+                let Some((_, pause)) = &mut self.waiting else { return asking.next().await };
+                tokio::select! {
+                    asked = asking.next() => asked,
+                    () = pause => Ok(*self.waiting.take().expect("it has been waiting").0),
+                }
+            };
             tokio::select! {
-                asked = asking.next() => {
+                asked = asked => {
                     if self.answer(asked?, &mut confirmations)?.is_break() {
                         return Ok(());
                     }
@@ -148,11 +163,12 @@ impl Stream<'_> {
         self.confirm_rights(&policy)?;
         for (request, _) in &asked.requests {
             if let RequestUnion::CreateRequest(create) = request {
-                self.rights.identify_client(create);
+                self.rights.signs.note(create);
             }
         }
         let (hub, id, shown) = (&self.service.watches, self.id, self.shown_revision());
         let (mut frames, mut flow) = (Vec::new(), ControlFlow::Continue(()));
+        let (may_wait, mut waiting) = (self.rights.signs.may_be_proxy(), self.waiting.take());
         let mut answer_one = |hub: &mut Hub, request| match request {
             RequestUnion::CreateRequest(create) => {
                 self.rights.check_login()?;
@@ -172,7 +188,7 @@ impl Stream<'_> {
                     if self.rights.refusal_ends_stream(&why) {
                         return Err(why);
                     }
-                    if self.library.stalls_after_denial_of(&create) {
+                    if self.rights.signs.library.stalls_after_denial_of(&create) {
                         flow = ControlFlow::Break(());
                     }
                     return Ok(vec![hub.deny(id, &create, header, &cancel_reason)]);
@@ -194,13 +210,28 @@ impl Stream<'_> {
         };
         let outcome = hub.with(|hub| {
             hub.set_compacted(asked.revisions.compacted);
-            for (request, _charge) in asked.requests {
-                for reply in answer_one(hub, request)? {
-                    grpc::encode_into(&mut frames, &reply, &[]);
+            for (request, charge) in asked.requests {
+                let creates = matches!(request, RequestUnion::CreateRequest(_));
+                // The proxy asks for one watcher at a time, and the answers must keep their order.
+                if creates && waiting.is_some() {
+                    return Err(Failure::Overloaded);
+                }
+                let kept = (creates && may_wait).then(|| request.clone());
+                match (answer_one(hub, request), kept) {
+                    (Err(Failure::Overloaded), Some(kept)) => {
+                        let again = Asked { requests: vec![(kept, charge)], ..asked };
+                        waiting = Some((Box::new(again), Box::pin(sleep(ROOM_PAUSE))));
+                    }
+                    (replies, _) => {
+                        for reply in replies? {
+                            grpc::encode_into(&mut frames, &reply, &[]);
+                        }
+                    }
                 }
             }
             Ok(())
         });
+        self.waiting = waiting;
         confirmations.set_periodic(hub.with(|hub| hub.wants_periodic_progress(id)));
         if !frames.is_empty() {
             self.replies.send_frames(Bytes::from(frames.into_boxed_slice()))?;

@@ -7,7 +7,8 @@ use tidemark_etcd::pb::WatchCreateRequest;
 use tidemark_kv::auth::{Policy, Use};
 use tidemark_kv::{Refusal, Span};
 
-use super::proxy::ProxySigns;
+use super::library::Library;
+use super::proxy::{self, ProxySigns};
 use crate::api::call::audit;
 use crate::api::call::requester::{Requester, login_ended};
 
@@ -19,7 +20,7 @@ pub(super) struct Rights {
     requester: Requester,
     /// The [changes](Policy::changes) of the last policy that allowed all its watchers.
     checked: u64,
-    signs: ProxySigns,
+    pub signs: ProxySigns,
 }
 
 impl Rights {
@@ -29,21 +30,25 @@ impl Rights {
 
     /// Ends the stream at a new watcher, if its token has expired. Stock clients then log in again.
     ///
-    /// Until then its watchers go on, as in etcd. The gRPC proxy cannot log in, and would not tell its clients of the end.
+    /// Until then its watchers go on, as in etcd.
     pub fn check_login(&self) -> Result<(), Failure> {
         self.requester.expired().now_or_never().map_or(Ok(()), Err)
     }
 
     /// Why a new watcher is refused.
     pub fn objection(&self, policy: &Policy, request: &WatchCreateRequest) -> Option<Failure> {
-        let why = Failure::from(self.check(policy, watched_by(request)).err()?);
+        let why = if self.bars_proxy(policy) {
+            proxy::refusal()
+        } else {
+            self.check(policy, watched_by(request)).err()?.into()
+        };
         audit::note_failure(&self.requester, format_args!("Watch {}", watched_by(request)), &why);
         Some(why)
     }
 
-    /// Notes what a new watcher shows of its client.
-    pub fn identify_client(&mut self, request: &WatchCreateRequest) {
-        self.signs.note(request);
+    /// The proxy asks for a watcher while users are on only if it accepted that before they were, or by an earlier release.
+    fn bars_proxy(&self, policy: &Policy) -> bool {
+        self.signs.may_be_proxy() && policy.is_on()
     }
 
     /// Whether a refusal takes the form of "compacted", which alone the proxy passes on.
@@ -57,7 +62,8 @@ impl Rights {
     /// A refusal that etcd lacks must end the stream, unless its client notices a refused watcher: see `Hub::create`.
     /// Go's does, and would not resume the stream's other watchers.
     pub fn refusal_ends_stream(&self, why: &Failure) -> bool {
-        *why == Refusal::RowsMissing.into() && !self.signs.is_go
+        *why == Refusal::RowsMissing.into()
+            && !matches!(self.signs.library, Library::Go | Library::BareGo)
     }
 
     /// Ends the stream if any watcher has lost its right. If others have not, or its client may be the proxy, it ends as
@@ -65,6 +71,9 @@ impl Rights {
     pub fn confirm(&mut self, policy: &Policy, hub: &Hub, stream: StreamId) -> Result<(), Failure> {
         if std::mem::replace(&mut self.checked, policy.changes()) == policy.changes() {
             return Ok(());
+        }
+        if self.bars_proxy(policy) && hub.watched(stream).next().is_some() {
+            return Err(self.signs.ending(proxy::refusal()));
         }
         let verdicts = || hub.watched(stream).map(|span| self.check(policy, span));
         match verdicts().find_map(Result::err) {
@@ -77,14 +86,6 @@ impl Rights {
                 Err(Failure::Unavailable(refusal.to_string()))
             }
             Some(refusal) => Err(refusal.into()),
-        }
-    }
-
-    /// The error that ends the stream. The proxy would drop that of a removed node, so it is told to resume elsewhere.
-    pub fn ending(&self, why: Failure) -> Failure {
-        match why {
-            Failure::Rejected(words) if self.signs.may_be_proxy() => Failure::Unavailable(words),
-            why => why,
         }
     }
 
