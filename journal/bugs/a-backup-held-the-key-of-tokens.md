@@ -12,4 +12,4 @@
 
 **Cost.** One more round of SHA-256 for each check. All tokens end once, just after `upgrade finish`. Earlier backups, and files that have not been compacted or trimmed since, log in until the password is set again.
 
-**Still open.** On a node that was upgraded from version 0.1, a backup taken seconds after the replacement still held the old hashes.
+**Second fix.** Old files and backups kept the hashes. From cluster version 12 [those admit nobody](../decisions/382-old-hashes-admit-nobody.md), as `old-hash-admits-nobody` and the tests in `upgrade/passwords.rs` show.

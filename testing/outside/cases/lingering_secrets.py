@@ -1,36 +1,58 @@
 """Secrets and certificates that stay valid after they should have gone. RELEASED_BINARY is version 0.1."""
 
+import base64
 import contextlib
+import hashlib
+import hmac
 import os
 import re
-import signal
 import subprocess
 from pathlib import Path
 
 from cases import case
+from cases.rights import call
 from cases.security import Outsider, stays_open, with_wildcard
-from etcd import encode
-from rig import Node, Rig, control, insist, remove, require, restart, serving, sh, until
+from etcd import Message, encode
+from rig import Node, Rig, control, remove, require, restart, serving, sh, until
 
 BCRYPT_HASH = re.compile(rb"\$2[aby]\$\d\d\$[./A-Za-z0-9]{53}")
 
 
-@case("old-hash-stays-in-the-files")
+def forge(bcrypt_hash: bytes, epoch: int) -> str:
+    """A token for root under the verifier of that hash, as kv/src/auth describes both."""
+    secret, expiry = hashlib.sha256(bcrypt_hash).digest()[:16], (1 << 32).to_bytes(8, "big")
+    verifier = b"$v1$" + hashlib.sha256(secret).hexdigest()[:32].encode() + bcrypt_hash[:29]
+    mac = hmac.digest(verifier, epoch.to_bytes(8, "big") + expiry + b"root", "sha256")[:16]
+    proof = bytes(a ^ b for a, b in zip(mac, secret, strict=True))
+    return base64.urlsafe_b64encode(expiry + proof + b"root").decode().rstrip("=")
+
+
+@case("old-hash-admits-nobody")
 def old_hash(rig: Rig) -> str:
-    """A password is set under version 0.1 (disarmed: after the upgrade). Once the upgrade is finished, no file may have its hash."""
+    """Root's password is set under version 0.1, and a backup is taken. Tokens are computed from that backup's hash (disarmed: from another).
+    Once the upgrade is finished, the cluster must refuse them, both before and after root has logged in again."""
     new, rig.binary = rig.binary, os.environ["RELEASED_BINARY"]
     [n] = rig.cluster(1)
-    if rig.armed:
-        insist(n.etcd.call, "Auth/UserAdd", encode((1, "ada"), (2, "secret")), 30)
+    for words in ("user add root:secret", "auth enable"):
+        sh("etcdctl", f"--endpoints={n.address}", *words.split())
+    as_root = ["--endpoints", n.address, "--user", "root:secret"]
+    control(rig.attempt("backup", *as_root, backup := rig.root / "backup"), "no backup")
+    data = b"".join(it.read_bytes() for it in backup.rglob("*") if it.is_file())
+    epochs = {Message(it).one(2) for it in re.findall(rb"\x10[\x80-\xff]{3,9}[\0-\x7f]", data)}
+    tokens = [forge(it if rig.armed else it[::-1], epoch) for it in set(BCRYPT_HASH.findall(data)) for epoch in epochs]
+
+    def is_admitted() -> bool:
+        return any(call(n.etcd, token, "KV/Put", encode((1, "slot/0"), (2, "bob")), 5) for token in tokens)
+
     rig.binary = new
-    serving(restart([n]))
-    control(rig.attempt("upgrade", "finish", "--endpoints", n.address), "not finished")
-    control(not rig.armed or until(lambda: "ReplaceHashes" in n.log.read_text(), 30), "the hash was not replaced")
-    insist(n.etcd.call, "Auth/UserAdd", encode((1, "ben"), (2, "secret")), 30)
-    n.stop(signal.SIGTERM)
-    holders = [it.name for it in Path(n.dir).rglob("*") if it.is_file() and BCRYPT_HASH.search(it.read_bytes())]
-    require(not holders, f"the hash is still in {holders}")
-    return "no file has a hash"
+    restart([n])
+    control(until(lambda: "ReplaceHashes" in n.log.read_text() or rig.attempt("upgrade", "finish", *as_root), 60), "it does not serve")
+    control(not rig.armed or until(is_admitted, 10), "the tokens are not well made")
+    control(until(lambda: rig.attempt("upgrade", "finish", *as_root), 60), "not finished")
+    require(until(lambda: not is_admitted(), 5), "a token made from the old backup wrote as root")
+    sh("etcdctl", *as_root, "put", "slot/0", "ada")
+    require(not is_admitted(), "after root's login, a token made from the old backup wrote as root")
+    return "every token was refused"
 
 
 @case("one-members-certificate-serves-for-another")

@@ -110,6 +110,26 @@ impl Policy {
         self.0.users.values().any(|it| super::verifier::is_bare_hash(&it.row.hash))
     }
 
+    /// Whether tokens can still be made from the hashes in old files: see [`Action::BarExposed`](crate::users::Action::BarExposed).
+    pub fn admits_exposed(&self) -> bool {
+        !self.0.settings.bars_exposed && self.0.users.values().any(|it| it.row.is_exposed())
+    }
+
+    /// The key and the value of the row that bars those tokens in a seed, if it needs that.
+    pub fn barring_row(&self) -> Option<(&'static [u8], Bytes)> {
+        let settings = Settings { bars_exposed: true, ..self.0.settings };
+        self.admits_exposed().then(|| (SETTINGS_KEY, settings.encode_to_vec().into()))
+    }
+
+    /// Whether no token counts for this user until its password has a new salt.
+    pub fn needs_new_salt(&self, name: &[u8]) -> bool {
+        self.0.users.get(name).is_some_and(|it| self.bars(&it.row))
+    }
+
+    fn bars(&self, user: &UserRow) -> bool {
+        self.0.settings.bars_exposed && user.is_exposed()
+    }
+
     /// The names of the users that have a role.
     pub fn users_with(&self, role: &str) -> impl Iterator<Item = &str> {
         let holders =
@@ -133,7 +153,7 @@ impl Policy {
             Proof::Name(name) => users.get(name),
             Proof::Token(token) => {
                 let signer = token.and_then(|token| {
-                    let user = users.get(token.name())?;
+                    let user = users.get(token.name()).filter(|it| !self.bars(&it.row))?;
                     (token.is_signed_by(user.key.as_ref()?, settings.epoch)
                         || token.is_among(&user.row.earlier_tokens, settings.epoch))
                     .then_some(user)

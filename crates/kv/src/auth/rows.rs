@@ -10,6 +10,7 @@ use bytes::Bytes;
 use prost::Message;
 use tidemark_etcd::pb::Permission;
 
+use super::verifier;
 use crate::rows::span::Span;
 
 /// The name of the role that may do everything, and of the user who must have it.
@@ -29,11 +30,14 @@ pub(crate) struct Settings {
     /// While users are on, a secret number that is new each time they are turned on. Otherwise it is zero.
     #[prost(uint64, tag = "2")]
     pub epoch: u64,
+    /// Whether no token counts for an [exposed](UserRow::is_exposed) row. It is set from cluster version 12.
+    #[prost(bool, tag = "9")]
+    pub bars_exposed: bool,
 }
 
 impl Settings {
     /// Users are on, whether or not there are any.
-    pub const LOCKED: Self = Self { changes: 1, epoch: 1 };
+    pub const LOCKED: Self = Self { changes: 1, epoch: 1, bars_exposed: false };
 
     pub fn is_on(self) -> bool {
         self.epoch != 0
@@ -55,12 +59,20 @@ pub(crate) struct UserRow {
     /// In order.
     #[prost(string, repeated, tag = "2")]
     pub roles: Vec<String>,
-    /// The fingerprints of the tokens that were valid when a verifier replaced its hash.
+    /// The fingerprints of the tokens that were valid when a verifier replaced its hash. That always leaves some.
     #[prost(bytes = "vec", tag = "3")]
     pub earlier_tokens: Vec<u8>,
 }
 
 impl UserRow {
+    /// Whether the hash of its password has ever been stored, as it was before cluster version 11.
+    ///
+    /// Old files and backups keep that hash, and a verifier follows from it. So their reader could make tokens until
+    /// the password has a new salt.
+    pub fn is_exposed(&self) -> bool {
+        verifier::is_bare_hash(&self.hash) || !self.earlier_tokens.is_empty()
+    }
+
     pub fn has_role(&self, role: &str) -> bool {
         self.roles.iter().any(|it| it == role)
     }

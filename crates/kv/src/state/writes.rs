@@ -28,6 +28,12 @@ pub enum Write {
 }
 
 impl Write {
+    /// Sets a row of [`Table::Auth`] in a seed, whose cluster begins at `index`.
+    pub fn of_seed(key: &'static [u8], value: Bytes, index: Index) -> Self {
+        let meta = Meta::of_value(ValueId { index, ordinal: 0 }, value.len());
+        Self::Row(Table::Auth, key.into(), Some(Content { meta, value, blob_check: None }))
+    }
+
     /// Keeps a state's policy in step with its rows.
     pub fn apply_to(&self, policy: &mut Policy) {
         if let Self::Row(Table::Auth, key, content) = self {

@@ -72,7 +72,9 @@ impl Both {
             self.0.call(path, &Names(first.into(), second.into())).await
         };
         let answer = match action {
-            Action::ReplaceHashes => unreachable!("etcd has no such call"),
+            Action::ReplaceHashes | Action::BarExposed | Action::ReplaceSalt => {
+                unreachable!("etcd has no such call")
+            }
             Action::AuthEnable => self.0.call(method::AUTH_ENABLE, &()).await,
             Action::AuthDisable => self.0.call(method::AUTH_DISABLE, &()).await,
             Action::UserAdd => by_names(method::USER_ADD, user, "secret").await,

@@ -199,6 +199,40 @@ fn a_replaced_hash_keeps_its_password_and_its_live_tokens_but_makes_no_others() 
 }
 
 #[test]
+fn once_barred_a_hash_that_was_stored_makes_no_token_and_its_password_needs_a_new_salt() {
+    use crate::auth::verifier;
+    for is_replaced in [false, true] {
+        let (mut model, old, new) = (with_users(), verifier::of("UserAdd"), verifier::of("salted"));
+        let run = |model: &mut Serial, change| {
+            model
+                .run(&Request::Command(Command::ChangeUsers(change)).by(Principal::operator()))
+                .unwrap();
+        };
+        let admits = |model: &mut Serial, stored: &str, hash: &str| {
+            let token = Token::issue_for("app", stored, hash, 7, 98).unwrap();
+            model.run(&put("a1", "").by(Principal::anonymous().with_token(token))).is_ok()
+        };
+        let admits_forgery = |model: &mut Serial| {
+            admits(model, "UserAdd", "UserAdd") || admits(model, &old, "UserAdd")
+        };
+        if is_replaced {
+            run(&mut model, Change::new(Action::ReplaceHashes, "", "").with_expiries(vec![98]));
+        }
+        assert!(admits_forgery(&mut model));
+        run(&mut model, Change::new(Action::BarExposed, "", ""));
+        run(&mut model, Change::new(Action::UserGrantRole, "app", ROOT));
+        assert!(!admits_forgery(&mut model));
+
+        // The second is a login that has read the row before the first wrote it.
+        for verifier in [new.clone(), verifier::of("late")] {
+            let salting = Change::new(Action::ReplaceSalt, "app", "").with_hash(verifier);
+            run(&mut model, salting.replacing(old.clone()));
+            assert!(admits(&mut model, &new, "salted") && !admits_forgery(&mut model));
+        }
+    }
+}
+
+#[test]
 fn hashes_are_replaced_although_their_users_have_more_roles_than_one_entry_holds() {
     let mut model = Serial::default();
     let roles: Vec<String> =

@@ -8,7 +8,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use prost::Message;
-use tidemark_kv::{Content, Meta, MissingSpans, Span, Table, ValueId, Write};
+use tidemark_kv::{MissingSpans, Span, Table, Write};
 use tidemark_log::Index;
 
 use crate::error::{At, StoreError};
@@ -94,10 +94,8 @@ pub(crate) fn refusal_of(gaps: &[Gap], already: &MissingSpans, index: Index) -> 
     let ends: Vec<_> = KeySpan::all_of(gaps).into_iter().map(ends).collect();
     let spans: MissingSpans =
         ends.iter().map(|(key, end)| Span::new(key, end)).chain(already.iter()).collect();
-    let ((table, key), value) = (MissingSpans::ROW, Bytes::from(spans.encode_to_vec()));
-    let meta = Meta::of_value(ValueId { index, ordinal: 0 }, value.len());
-    let content = Content { meta, value, blob_check: None };
-    (!ends.is_empty()).then(|| Write::Row(table, key.into(), Some(content)))
+    (!ends.is_empty())
+        .then(|| Write::of_seed(MissingSpans::ROW.1, spans.encode_to_vec().into(), index))
 }
 
 impl fmt::Display for LostValue {

@@ -71,6 +71,11 @@ impl Store {
         if cluster_version_of(&entry.payload) >= ClusterVersion::SECOND {
             self.refuse_missing_spans(&mut batch, index)?;
         }
+        if cluster_version_of(&entry.payload) >= ClusterVersion::THIRD
+            && let Some((key, value)) = self.policy().barring_row()
+        {
+            self.seed_policy(&mut batch, index, &Write::of_seed(key, value, index));
+        }
         batch.end_seed();
         // The revisions before the new cluster's first may have been renumbered, or lost.
         self.database().retention.lock().raise_floor(index);
@@ -81,20 +86,26 @@ impl Store {
 
     /// Turns a seed's record of its gaps into the row by which its cluster, which begins at `index`, refuses them.
     fn refuse_missing_spans(&self, batch: &mut Batch, index: Index) -> Result<(), StoreError> {
-        let (view, mut policy) = (self.view(), self.policy());
-        if let Some(write) = refusal_of(&view.gaps()?, policy.missing_spans(), index) {
-            batch.write(index, &write);
-            write.apply_to(&mut policy);
-            let (database, renumbering) = (view.database().clone(), view.renumbering().clone());
-            self.publish(StoreView::new(
-                database,
-                view.progress(),
-                renumbering,
-                policy,
-                view.known_clears(),
-            ));
+        if let Some(write) = refusal_of(&self.view().gaps()?, self.policy().missing_spans(), index)
+        {
+            self.seed_policy(batch, index, &write);
         }
         Ok(())
+    }
+
+    /// Changes a seed's policy with the entry at `index`, by which its cluster begins.
+    fn seed_policy(&self, batch: &mut Batch, index: Index, write: &Write) {
+        let (view, mut policy) = (self.view(), self.policy());
+        batch.write(index, write);
+        write.apply_to(&mut policy);
+        let (database, renumbering) = (view.database().clone(), view.renumbering().clone());
+        self.publish(StoreView::new(
+            database,
+            view.progress(),
+            renumbering,
+            policy,
+            view.known_clears(),
+        ));
     }
 
     /// Starts a snapshot of everything applied. [`Self::poll`] shows when it is durable.

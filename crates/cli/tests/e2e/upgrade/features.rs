@@ -26,7 +26,7 @@ fn deleted_key(number: usize) -> String {
     format!("voyage/{number:04}/{}", "x".repeat(1000))
 }
 
-fn archive(name: &str) -> PathBuf {
+pub fn archive(name: &str) -> PathBuf {
     repository(&format!("crates/cli/tests/stored/{name}-features.tar.gz"))
 }
 

@@ -5,6 +5,7 @@
 
 mod features;
 mod load;
+mod passwords;
 mod rolling;
 
 use std::collections::BTreeSet;

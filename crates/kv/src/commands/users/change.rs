@@ -41,6 +41,11 @@ pub enum Action {
     RoleRevokePermission = 10,
     /// Replaces some stored hashes by their verifiers. A leader sends it for itself, from cluster version 11.
     ReplaceHashes = 11,
+    /// Ends the tokens of every password whose hash has ever been stored, until that has a new salt. A leader sends it
+    /// for itself, from cluster version 12.
+    BarExposed = 12,
+    /// Gives such a password a new salt, unless its row has changed. A node sends it at a login.
+    ReplaceSalt = 13,
 }
 
 /// Any call of the `Auth` service that writes. It never has a password, but only its hash.
@@ -61,6 +66,8 @@ pub struct Change {
     salt: u64,
     #[prost(uint64, repeated, tag = "7")]
     expiries: Vec<u64>,
+    #[prost(string, tag = "8")]
+    replaced: String,
 }
 
 /// A row's key, and its new value unless it is removed.
@@ -129,6 +136,12 @@ impl Change {
         Self { expiries, ..self }
     }
 
+    /// Adds the verifier whose salt it replaces.
+    #[must_use]
+    pub fn replacing(self, verifier: String) -> Self {
+        Self { replaced: verifier, ..self }
+    }
+
     /// The name of its user.
     pub fn user(&self) -> &str {
         name_in(&self.user_key)
@@ -192,10 +205,25 @@ impl Change {
             Action::RoleAdd => set(role_key, &RoleRow::default()),
             Action::RoleDelete => self.delete_role(keys)?,
             Action::ReplaceHashes => replace_hashes(keys, settings.epoch, &self.expiries)?,
+            Action::BarExposed => {
+                settings.bars_exposed = true;
+                Vec::new()
+            }
+            Action::ReplaceSalt => self.replace_salt(keys)?,
             Action::RoleGrantPermission | Action::RoleRevokePermission => {
                 self.edit_permissions(keys)?
             }
         })
+    }
+
+    /// Root sets a stolen password anew while its thief logs in. If that login's write were not conditional, it could
+    /// bring the stolen password back.
+    fn replace_salt(&self, keys: &impl Keys) -> Result<Vec<Edit>, Refusal> {
+        let UserRow { hash, roles, .. } = user(keys, &self.user_key)?;
+        if verifier::of(&hash) != self.replaced {
+            return Ok(Vec::new());
+        }
+        Ok(set(&self.user_key, &UserRow { hash: self.hash.clone(), roles, ..UserRow::default() }))
     }
 
     fn edit_roles(&self, keys: &impl Keys) -> Result<Vec<Edit>, Refusal> {

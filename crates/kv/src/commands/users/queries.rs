@@ -11,7 +11,7 @@ use tidemark_formats::ClusterVersion;
 
 use super::named::{SETTINGS, name_in, role, role_key, row, settings, user, user_key};
 use crate::auth::Policy;
-use crate::auth::rows::{ROLES, ROOT, USERS};
+use crate::auth::rows::{ROLES, ROOT, Settings, USERS, UserRow};
 use crate::commands::kind::{Access, Kind, Right, Rows};
 use crate::refusal::Refusal;
 use crate::rows::keys::Keys;
@@ -195,13 +195,18 @@ pub struct Login {
     /// The epoch in which to [issue](crate::auth::Token::issue) a token.
     #[prost(uint64, tag = "3")]
     pub epoch: u64,
+    /// Whether no token counts until the password [has a new salt](super::Action::ReplaceSalt).
+    #[prost(bool, tag = "4")]
+    pub needs_new_salt: bool,
 }
 
 impl Login {
     /// What [`GetLogin`] would answer under this policy.
     pub fn under(policy: &Policy, name: &str) -> Result<Self, Refusal> {
         let (hash, epoch) = policy.secrets(name);
-        policy.is_on().then(|| Self { hash: hash.to_owned(), epoch }).ok_or(Refusal::AuthNotEnabled)
+        let needs_new_salt = policy.needs_new_salt(name.as_bytes());
+        let login = Self { hash: hash.to_owned(), epoch, needs_new_salt };
+        policy.is_on().then_some(login).ok_or(Refusal::AuthNotEnabled)
     }
 }
 
@@ -222,10 +227,11 @@ impl Kind for GetLogin {
 
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Login, Refusal> {
         let settings = Some(settings(rows.before)?).filter(|it| it.is_on());
-        let epoch = settings.ok_or(Refusal::AuthNotEnabled)?.epoch;
-        match user(rows.before, &self.key) {
-            Err(Refusal::UserNotFound) => Ok(Login { hash: String::new(), epoch }),
-            user => Ok(Login { hash: user?.hash, epoch }),
-        }
+        let Settings { epoch, bars_exposed, .. } = settings.ok_or(Refusal::AuthNotEnabled)?;
+        let user = match user(rows.before, &self.key) {
+            Err(Refusal::UserNotFound) => UserRow::default(),
+            user => user?,
+        };
+        Ok(Login { needs_new_salt: bars_exposed && user.is_exposed(), hash: user.hash, epoch })
     }
 }

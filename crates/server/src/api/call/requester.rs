@@ -78,6 +78,11 @@ impl Requester {
         *self.0.1.own_login.lock() = Some((principal, now()));
     }
 
+    /// The user that it names, if its own connection has shown that user's password.
+    pub fn own_login(&self) -> Option<&[u8]> {
+        self.principal().name().filter(|_| self.renews_own_login(now()))
+    }
+
     /// Whether its token is that of its connection's own login, which lasts while it is in use.
     ///
     /// Python's etcd3 never logs in again. A client that has shown the password could, so it gains no right by this.

@@ -45,7 +45,7 @@ impl Audience {
         }
         let needs_majority = self == Self::CurrentOperators && !is_lone_seed(backend);
         let check = CheckRoot { is_for_operators: self != Self::Root };
-        let under = |policy| check_alone(&check, policy, backend, requester.principal());
+        let under = |policy| check_alone(&check, policy, backend, requester);
         let current = async {
             backend.command(requester, Command::CheckRoot(check.clone())).await.map(|((), _)| ())
         };
@@ -84,14 +84,17 @@ fn check_alone(
     check: &CheckRoot,
     policy: Policy,
     backend: &Backend,
-    principal: &Principal,
+    requester: &Requester,
 ) -> Result<(), Failure> {
     let policy = Some(policy).filter(Policy::is_readable).unwrap_or_default();
     if backend.users_mark.is_set() && !policy.is_on() {
         let why = "users are on, and this node has none of them: use the operator's certificate";
         return Err(Failure::Rejected(why.to_owned()));
     }
-    Ok(check.under(&policy, principal)?)
+    // Without a majority, a login cannot store the new salt that its token would need.
+    let unsalted = requester.own_login().filter(|name| policy.needs_new_salt(name));
+    let user = unsalted.map(|name| Principal::named(name.to_vec().into()));
+    Ok(check.under(&policy, user.as_ref().unwrap_or(requester.principal()))?)
 }
 
 /// The outcome of a linearizable read, unless it finds no majority soon.

@@ -18,7 +18,7 @@ use sha2::{Digest, Sha256};
 use tidemark_core::Failure;
 use tidemark_kv::auth::verifier;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout, timeout_at};
 
 use crate::blocking;
@@ -79,13 +79,15 @@ pub(in crate::api) struct Passwords {
     logins: mpsc::UnboundedSender<Login>,
     /// New passwords have a turn of their own, so that no flood of logins keeps one from being changed.
     changes: Arc<Semaphore>,
+    /// A login holds this while it gives its password a new salt. A thousand clients of one user then cost one hash.
+    pub salting: Mutex<()>,
 }
 
 impl Passwords {
     pub fn start(runtime: &Handle) -> Self {
         let (logins, arrivals) = mpsc::unbounded_channel();
         runtime.spawn(serve(arrivals));
-        Self { logins, changes: Semaphore::new(1).into() }
+        Self { logins, changes: Semaphore::new(1).into(), salting: Mutex::default() }
     }
 
     pub async fn hash(&self, password: String) -> Result<String, Failure> {

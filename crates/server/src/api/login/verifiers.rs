@@ -1,4 +1,7 @@
-//! Replaces the stored hashes of passwords by [verifiers](tidemark_kv::auth::verifier), once every member can read those.
+//! Makes the hashes of passwords that were stored before cluster version 11 useless.
+//!
+//! The leader replaces each by its [verifier](tidemark_kv::auth::verifier). Old files and backups still have the hash, so
+//! from version 12 it also bars that verifier's tokens. The password still logs in, and then gets a new salt.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,11 +26,19 @@ pub(in crate::api) async fn replace_hashes(backend: Arc<Backend>) {
     let node = Backend::itself();
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let leads = backend.status.latest().role == Role::Leader;
-        if leads && are_allowed(&backend) && backend.store.policy().has_bare_hashes() {
-            let change = Change::new(Action::ReplaceHashes, "", "");
-            let change = Command::ChangeUsers(change.with_expiries(live_expiries()));
-            audit::note_change(&node, "ReplaceHashes", &backend.command::<()>(&node, change).await);
+        if backend.status.latest().role != Role::Leader {
+            continue;
         }
+        let (policy, version) = (backend.store.policy(), backend.status.membership().version);
+        let change = if version >= ClusterVersion::THIRD && policy.admits_exposed() {
+            Change::new(Action::BarExposed, "", "")
+        } else if are_allowed(&backend) && policy.has_bare_hashes() {
+            Change::new(Action::ReplaceHashes, "", "").with_expiries(live_expiries())
+        } else {
+            continue;
+        };
+        let what = format!("{change:?}");
+        let outcome = backend.command::<()>(&node, Command::ChangeUsers(change)).await;
+        audit::note_change(&node, &what, &outcome);
     }
 }

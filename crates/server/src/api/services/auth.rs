@@ -12,6 +12,7 @@ use tidemark_kv::auth::{Principal, verifier};
 use tidemark_kv::users::{Action, Change, GetLogin, GetRole, GetStatus, GetUser, ListNames, Login};
 use tidemark_kv::{Command, Refusal, Request};
 
+use crate::api::backend::Backend;
 use crate::api::call::Call;
 use crate::api::call::requester::{Requester, issue_token};
 use crate::api::call::{audit, decode};
@@ -223,23 +224,58 @@ async fn log_in(
 ) -> Result<pb::AuthenticateResponse, Failure> {
     let (_turn, earlier) = who.turn_to_log_in().await;
     let (backend, node) = (&service.backend, who.as_principal(Principal::operator()));
-    let read = backend.command::<Login>(&node, Command::GetLogin(GetLogin::new(&name)));
-    let current =
-        if may_lack_majority { by_majority(backend, read).await } else { Some(read.await) };
-    let Login { hash, epoch } = match current {
-        Some(outcome) => outcome?.0,
-        None => Login::under(&backend.last_known_policy().await?, &name)?,
-    };
-    let name_digest = Sha256::digest(&name).into();
-    let attempt =
-        Attempt { name_digest, password, hash: hash.clone(), from: who.address(), earlier };
-    let note_wrong =
-        || audit::note_failed_login(&who, Some(&name[..]).filter(|_| !hash.is_empty()));
-    let shown = service.passwords.verify(attempt, note_wrong).await?;
-    let token = shown.and_then(|shown| issue_token(&name, &hash, &shown, epoch));
-    let token = token.ok_or(Refusal::LoginFailed)?;
-    who.note_login(&token);
-    Ok(pb::AuthenticateResponse { header: Some(service.header()), token })
+    loop {
+        let read = read_login(backend, &node, &name);
+        let current =
+            if may_lack_majority { by_majority(backend, read).await } else { Some(read.await) };
+        let has_majority = current.is_some();
+        let Login { hash, epoch, needs_new_salt } = match current {
+            Some(outcome) => outcome?,
+            None => Login::under(&backend.last_known_policy().await?, &name)?,
+        };
+        let attempt = Attempt {
+            name_digest: Sha256::digest(&name).into(),
+            password: password.clone(),
+            hash: hash.clone(),
+            from: who.address(),
+            earlier,
+        };
+        let note_wrong =
+            || audit::note_failed_login(&who, Some(&name[..]).filter(|_| !hash.is_empty()));
+        let shown = service.passwords.verify(attempt, note_wrong).await?;
+        let token = shown.and_then(|shown| issue_token(&name, &hash, &shown, epoch));
+        let token = token.ok_or(Refusal::LoginFailed)?;
+        if !(needs_new_salt && has_majority) {
+            who.note_login(&token);
+            return Ok(pb::AuthenticateResponse { header: Some(service.header()), token });
+        }
+        replace_salt(&service, &node, &name, &password, verifier::of(&hash)).await?;
+    }
+}
+
+async fn read_login(backend: &Backend, node: &Requester, name: &str) -> Result<Login, Failure> {
+    Ok(backend.command(node, Command::GetLogin(GetLogin::new(name))).await?.0)
+}
+
+/// Stores a user's right password with a new salt, unless its row no longer has the verifier `replaced`.
+async fn replace_salt(
+    service: &Service,
+    node: &Requester,
+    name: &str,
+    password: &str,
+    replaced: String,
+) -> Result<(), Failure> {
+    let _turn = service.passwords.salting.lock().await;
+    if verifier::of(&read_login(&service.backend, node, name).await?.hash) != replaced {
+        return Ok(());
+    }
+    let new = verifier::of(&service.passwords.hash(password.to_owned()).await?);
+    let change = Change::new(Action::ReplaceSalt, name, "").with_hash(new).replacing(replaced);
+    let what = format!("{change:?}");
+    let outcome = service.backend.command::<()>(node, Command::ChangeUsers(change)).await;
+    audit::note_change(node, &what, &outcome);
+    // A login is safe to repeat, whatever has become of the write.
+    outcome.map(drop).map_err(|why| Failure::Unavailable(format!("log in again: {why}")))
 }
 
 #[cfg(test)]
