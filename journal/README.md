@@ -184,6 +184,9 @@ the next number.
 | 287 | [A gate for openraft's network](decisions/287-a-gate-for-openrafts-network.md) | A rebooted member asks the others what it may have forgotten. |
 | 300 | [Under the adapters, a move raises the term](decisions/300-a-move-raises-the-term.md) | The original sees that term, and counts as rebooted. |
 | 325 | [A restarted openraft member takes part on probation](decisions/325-a-restarted-openraft-member-is-on-probation.md) | It needs no answer until it meets the term of a move. |
+| 380 | [A node pings its client before it replaces a candidate's value](decisions/380-asking-the-client.md) | The answer follows any earlier cancellation. |
+| 381 | [etcd's proxy is known by a header that it omits](decisions/381-the-proxy-omits-a-header.md) | It cannot watch while users are on. |
+| 382 | [A password whose hash was ever stored needs a new salt](decisions/382-old-hashes-admit-nobody.md) | Old files and backups admit nobody. |
 | 290 | [A guest writes only to win](decisions/290-a-guest-writes-only-to-win.md) | Undone: elections published values that their candidates had replaced. |
 | 295 | [A watcher searches the sweep](decisions/295-a-watcher-searches-the-sweep.md) | The log shows whether a large lease had any of a watcher's keys. |
 

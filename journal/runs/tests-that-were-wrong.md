@@ -1019,3 +1019,14 @@ The store's `tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_a
 |---|---|---|
 | `relaxed-witness-returns-*` | If the witness led, or was handed the lead, they met the open bug of a term that is not opened twice. | All five stop for the copies, and the set-up requires a repeated term. A new case, which is expected to fail, keeps the old set-up with a witness that leads. |
 | `relaxed-witness-crashes-soon-after-an-election` | Its set-up required the missing save, which was the bug. | That requirement is gone. Its reader called that **weaker**: without the fix it passed 6 of 6 runs on a busy machine, where its finder saw 4 of 13 fail. The mutant `SaveCommitTermLate` is the real guard. |
+
+## Cases of old hashes, shared names and etcd's proxy
+
+These were not wrong. A fix has replaced their expected result by a refusal.
+
+| Test | What changed |
+|---|---|
+| `old-hash-stays-in-the-files` | It required that no file has the hash, which no fix can give for an earlier backup. `old-hash-admits-nobody` makes tokens from such a backup, shows that they work, and requires their refusal after the upgrade. |
+| `one-members-certificate-serves-for-another` | The first member now asks for `localhost`. The case tries three names, where it tried one. |
+| `proxied-watch-is-silent-after-a-day`, `-a-day-and-a-restart`, `-a-new-password`, `-a-revocation`, `proxied-watch-after-a-day-and-another-watch`, `young-proxied-watch-is-silent-after-a-revocation` | Deleted. Each began with a watch through the proxy while users were on, which is now refused. |
+| `proxied-watch-outlasts-its-right`, `distant-proxy-is-not-recognised`, `proxy-stops-probing`, the two tests `a_proxys_watch_*` of rights | They require that each such watch ends, also one from before `auth enable`, and shows no later sale. `proxied-watch-is-silent-after-a-slow-restart` begins its feed before users are on. |
