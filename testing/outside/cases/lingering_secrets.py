@@ -7,6 +7,7 @@ import hmac
 import os
 import re
 import subprocess
+import time
 from pathlib import Path
 
 from cases import case
@@ -18,13 +19,17 @@ from rig import Node, Rig, control, remove, require, restart, serving, sh, until
 BCRYPT_HASH = re.compile(rb"\$2[aby]\$\d\d\$[./A-Za-z0-9]{53}")
 
 
-def forge(bcrypt_hash: bytes, epoch: int) -> str:
-    """A token for root under the verifier of that hash, as kv/src/auth describes both."""
+def forge(bcrypt_hash: bytes, epoch: int) -> list[str]:
+    """Root's tokens under that hash and under its verifier, as kv/src/auth describes them."""
     secret, expiry = hashlib.sha256(bcrypt_hash).digest()[:16], (1 << 32).to_bytes(8, "big")
     verifier = b"$v1$" + hashlib.sha256(secret).hexdigest()[:32].encode() + bcrypt_hash[:29]
-    mac = hmac.digest(verifier, epoch.to_bytes(8, "big") + expiry + b"root", "sha256")[:16]
-    proof = bytes(a ^ b for a, b in zip(mac, secret, strict=True))
-    return base64.urlsafe_b64encode(expiry + proof + b"root").decode().rstrip("=")
+
+    def token(key: bytes, mask: bytes) -> str:
+        mac = hmac.digest(key, epoch.to_bytes(8, "big") + expiry + b"root", "sha256")[:16]
+        proof = bytes(a ^ b for a, b in zip(mac, mask, strict=True))
+        return base64.urlsafe_b64encode(expiry + proof + b"root").decode().rstrip("=")
+
+    return [token(bcrypt_hash, bytes(16)), token(verifier, secret)]
 
 
 @case("old-hash-admits-nobody")
@@ -39,17 +44,18 @@ def old_hash(rig: Rig) -> str:
     control(rig.attempt("backup", *as_root, backup := rig.root / "backup"), "no backup")
     data = b"".join(it.read_bytes() for it in backup.rglob("*") if it.is_file())
     epochs = {Message(it).one(2) for it in re.findall(rb"\x10[\x80-\xff]{3,9}[\0-\x7f]", data)}
-    tokens = [forge(it if rig.armed else it[::-1], epoch) for it in set(BCRYPT_HASH.findall(data)) for epoch in epochs]
+    hashes = [it if rig.armed else it[::-1] for it in set(BCRYPT_HASH.findall(data))]
+    tokens = [token for it in hashes for epoch in epochs for token in forge(it, epoch)]
 
     def is_admitted() -> bool:
         return any(call(n.etcd, token, "KV/Put", encode((1, "slot/0"), (2, "bob")), 5) for token in tokens)
 
+    control(is_admitted() == rig.armed, "the tokens are not well made")
     rig.binary = new
     restart([n])
-    control(until(lambda: "ReplaceHashes" in n.log.read_text() or rig.attempt("upgrade", "finish", *as_root), 60), "it does not serve")
-    control(not rig.armed or until(is_admitted, 10), "the tokens are not well made")
     control(until(lambda: rig.attempt("upgrade", "finish", *as_root), 60), "not finished")
-    require(until(lambda: not is_admitted(), 5), "a token made from the old backup wrote as root")
+    time.sleep(5)
+    require(not is_admitted(), "a token made from the old backup wrote as root")
     sh("etcdctl", *as_root, "put", "slot/0", "ada")
     require(not is_admitted(), "after root's login, a token made from the old backup wrote as root")
     return "every token was refused"

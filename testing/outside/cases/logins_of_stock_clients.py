@@ -115,6 +115,7 @@ def shared_proxied_watch(rig: Rig) -> str:
 
 
 def watches_end_with_users(site: Deployment, address: str) -> str:
+    insist(Client(address).get, "nothing")
     earlier = [Watch(Client(address), f"slot/{i}/") for i in range(4)]
     for i, watch in enumerate(earlier):
         control(until(lambda i=i, watch=watch: site.put(f"slot/{i}/1") or watch.events, 15), "the watch shows nothing")
