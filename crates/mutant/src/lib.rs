@@ -81,6 +81,15 @@ macro_rules! declare_mutants {
                 }
             }
         }
+
+        /// Calls a macro once for each area, with the area's name and then those of its mutants.
+        /// So each mutant can have a test of its own.
+        #[macro_export]
+        macro_rules! for_each_area {
+            ($callback:ident) => {
+                $($callback! { $area $($name)* })*
+            };
+        }
     };
 }
 

@@ -1,5 +1,6 @@
 //! Leases end neither early nor much too late, whatever happens to leaders, clocks and the load.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_core::{Failure, Limits, Operation, Reply};
@@ -9,7 +10,7 @@ use tidemark_kv::{Command, Request};
 use tidemark_log::Mode::{self, Relaxed, Strict};
 use tidemark_mutant::Mutant;
 
-use super::scenario::{CAUGHT, Scenario, breaks, heals};
+use super::scenario::{Scenario, breaks, heals};
 use super::seeds::threads;
 use crate::agenda::{SECOND, TICK};
 use crate::checks::leases::leases;
@@ -18,7 +19,7 @@ use crate::faults::{Fault, Stop};
 use crate::network::Uplink;
 use crate::plan::{FIRST_LEASING_SEED, Plan};
 use crate::soak::Soak;
-use crate::violation::{Checked, Promise, require};
+use crate::violation::{Checked, Promise, Violation, require};
 use crate::world::World;
 
 const ID: i64 = -1;
@@ -50,25 +51,18 @@ fn flood(world: &mut World, machine: usize) -> Vec<CallId> {
     (0..40).map(|_| world.request(machine, RequestKind::Put)).collect()
 }
 
+fn random_failures(mutant: Option<Mutant>) -> BTreeMap<u64, Violation> {
+    Soak::run(FIRST_LEASING_SEED..FIRST_LEASING_SEED + 600, mutant, threads(), 1, |_| {}).failures
+}
+
 #[test]
-pub fn random_runs_with_leases_keep_every_promise() {
-    let run = |mutant| {
-        Soak::run(FIRST_LEASING_SEED..FIRST_LEASING_SEED + 600, mutant, threads(), 1, |_| {})
-    };
-    let failures = run(None).failures;
+fn random_runs_with_leases_keep_every_promise() {
+    let failures = random_failures(None);
     assert!(failures.is_empty(), "replay with `tidemark-sim --seed`: {failures:#?}");
-    for mutant in
-        [Mutant::ExpireRenewedLease, Mutant::AttachToEndedLease, Mutant::CountLeadersTimeAgain]
-    {
-        if tidemark_mutant::ENABLED {
-            let failures = run(Some(mutant)).failures;
-            assert!(
-                failures.values().any(|it| it.promise == Promise::Leases),
-                "{mutant:?}: {failures:?}"
-            );
-            CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
-        }
-    }
+}
+
+pub(super) fn random_runs_notice(mutant: Mutant) -> bool {
+    random_failures(Some(mutant)).values().any(|it| it.promise == Promise::Leases)
 }
 
 #[test]

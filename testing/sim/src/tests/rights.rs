@@ -1,8 +1,7 @@
 //! Nothing succeeds without the right to it, while the operator changes rights and nodes fail.
 
-use tidemark_mutant::{Area, Mutant};
+use tidemark_mutant::Mutant;
 
-use super::scenario::CAUGHT;
 use super::seeds::threads;
 use crate::plan::SEEDS_WITH_USERS;
 use crate::soak::Soak;
@@ -20,12 +19,6 @@ fn random_runs_with_users_keep_every_promise() {
     assert_eq!(first_broken(300, None), None);
 }
 
-#[test]
-#[cfg_attr(not(feature = "mutants"), ignore = "needs --features mutants")]
-pub(super) fn the_model_of_rights_notices_each_broken_rule() {
-    for &mutant in Mutant::ALL.iter().filter(|it| it.area() == Area::Rights) {
-        let broken = first_broken(3000, Some(mutant)).map(|(_, promise)| promise);
-        assert_eq!(broken, Some(Promise::Rights), "{mutant:?}");
-        CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
-    }
+pub(super) fn model_notices(mutant: Mutant) -> bool {
+    first_broken(3000, Some(mutant)).is_some_and(|(_, promise)| promise == Promise::Rights)
 }

@@ -1,6 +1,6 @@
 //! Runs scenarios, and gives them the steps in which they are written.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use tidemark_core::{Answer, PeerMessage};
 use tidemark_log::{Index, Position};
@@ -33,6 +33,9 @@ const SEEDS: u64 = 24;
 thread_local! {
     /// The mutants that [`breaks`] has caught on this thread.
     pub static CAUGHT: RefCell<Vec<Mutant>> = const { RefCell::new(Vec::new()) };
+    /// The mutant whose test is calling a scenario's test on this thread. Only the runs with that
+    /// mutant are then repeated.
+    pub static SOUGHT: Cell<Option<Mutant>> = const { Cell::new(None) };
 }
 
 /// A script, which starts once the cluster has been created and has no other clients.
@@ -60,6 +63,9 @@ pub fn heals_or_awaits_operator(plan: &Plan, scenario: Scenario) {
 }
 
 fn ends_in_any(ends: &[CoverageMark], plan: &Plan, scenario: Scenario) {
+    if SOUGHT.get().is_some() {
+        return;
+    }
     for seed in 0..SEEDS {
         let plan = Plan { seed, ..plan.clone() };
         if !run(plan.clone(), scenario).is_ok_and(|end| ends.contains(&end)) {
@@ -74,16 +80,17 @@ pub fn heals(plan: &Plan, scenario: Scenario) {
 }
 
 /// Requires that some seed breaks that promise with the mutant. This needs the `mutants` feature,
-/// with which `make test` runs these tests a second time.
+/// with which `make test` runs the scenarios.
 pub fn breaks(promise: Promise, mutant: Mutant, plan: &Plan, scenario: Scenario) {
-    if !tidemark_mutant::ENABLED {
+    if !tidemark_mutant::ENABLED || SOUGHT.get().is_some_and(|sought| sought != mutant) {
         return;
     }
-    let runs =
-        (0..SEEDS).map(|seed| run(Plan { seed, mutant: Some(mutant), ..plan.clone() }, scenario));
-    let outcomes: Vec<_> = runs.collect();
-    let broke = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.promise == promise));
-    assert!(broke, "with {mutant:?}: {outcomes:#?}");
+    let mut outcomes = Vec::new();
+    let broke = (0..SEEDS)
+        .map(|seed| run(Plan { seed, mutant: Some(mutant), ..plan.clone() }, scenario))
+        .inspect(|outcome| outcomes.push(format!("{outcome:#?}")))
+        .any(|outcome| outcome.is_err_and(|it| it.promise == promise));
+    assert!(broke, "with {mutant:?}: {}", outcomes.join("\n"));
     CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
 }
 

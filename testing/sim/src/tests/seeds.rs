@@ -7,8 +7,9 @@ use crate::plan::{FIRST_MIXED_SEED, Plan, SEEDS_WITH_UPGRADES};
 use crate::run::{simulate, simulate_traced};
 use crate::soak::Soak;
 
+/// .config/nextest.toml declares this number for the tests that use it.
 pub fn threads() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
 }
 
 #[test]

@@ -4,8 +4,8 @@ use tidemark_mutant::Mutant;
 
 use crate::tests::leases;
 
-pub(super) fn scenario_test(mutant: Mutant) -> fn() {
-    match mutant {
+pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
+    Some(match mutant {
         Mutant::CountClockJumps => leases::a_clock_that_jumps_ahead_ends_no_lease_early,
         Mutant::CountTimeWithoutCommits => {
             leases::a_lease_loses_under_two_seconds_however_long_nothing_commits
@@ -18,6 +18,6 @@ pub(super) fn scenario_test(mutant: Mutant) -> fn() {
         }
         Mutant::RenewalsWaitTheirTurn => leases::a_lease_is_renewed_while_other_writes_are_refused,
         Mutant::SweepPastFailure => leases::a_lease_whose_expiry_was_refused_ends_later,
-        _ => leases::random_runs_with_leases_keep_every_promise,
-    }
+        _ => return None,
+    })
 }

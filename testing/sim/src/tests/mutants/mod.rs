@@ -1,7 +1,7 @@
 //! Every mutant, a deliberate bug that breaks one safety rule, must be caught by some check.
 //!
 //! Random seeds catch most of them. One that takes them thousands of runs has a scenario instead. A
-//! new mutant fails the test here until it has one or the other.
+//! new mutant fails its test here until it has one or the other.
 
 mod agreement;
 mod calls;
@@ -12,9 +12,9 @@ mod members;
 
 use tidemark_mutant::{Area, Mutant};
 
-use super::scenario::CAUGHT;
+use super::scenario::{CAUGHT, SOUGHT};
 use super::seeds::threads;
-use super::{deletes, past};
+use super::{deletes, past, rights};
 use crate::plan::FIRST_MIXED_SEED;
 use crate::soak::Soak;
 use crate::violation::Promise;
@@ -26,35 +26,44 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Area::Calls => calls::scenario_test(mutant),
         Area::Disks => disks::scenario_test(mutant),
         Area::Histories => histories::scenario_test(mutant),
-        Area::Leases => Some(leases::scenario_test(mutant)),
-        Area::Deletes | Area::Ledger | Area::Store => None,
+        Area::Leases => leases::scenario_test(mutant),
+        Area::Deletes | Area::Ledger | Area::Rights | Area::Store => None,
         Area::Members => members::scenario_test(mutant),
-        Area::Rights => Some(super::rights::the_model_of_rights_notices_each_broken_rule),
     }
 }
 
 fn is_caught(mutant: Mutant) -> bool {
     let Some(test) = scenario_test(mutant) else {
-        let seeds = if mutant.area() == Area::Deletes {
-            deletes::SEEDS
-        } else if past::MUTANTS.contains(&mutant) {
-            past::SEEDS
-        } else {
-            0..10_000
+        let seeds = match mutant.area() {
+            Area::Leases => return super::leases::random_runs_notice(mutant),
+            Area::Rights => return rights::model_notices(mutant),
+            Area::Deletes => deletes::SEEDS,
+            _ if past::MUTANTS.contains(&mutant) => past::SEEDS,
+            _ => 0..10_000,
         };
         return !Soak::run(seeds, Some(mutant), threads(), 1, |_| {}).failures.is_empty();
     };
+    SOUGHT.set(Some(mutant));
     test();
+    SOUGHT.set(None);
     CAUGHT.take().contains(&mutant)
 }
 
-#[test]
-#[cfg_attr(not(feature = "mutants"), ignore = "needs --features mutants")]
-fn every_mutant_is_caught() {
-    let survivors: Vec<_> =
-        crate::simulated_mutants().filter(|mutant| !is_caught(*mutant)).collect();
-    assert!(survivors.is_empty(), "nothing catches {survivors:?}");
+macro_rules! test_each {
+    (Store $($mutant:ident)*) => {};
+    ($area:ident $($mutant:ident)*) => {
+        $(
+            #[test]
+            #[allow(non_snake_case)]
+            #[cfg_attr(not(feature = "mutants"), ignore = "needs --features mutants")]
+            fn $mutant() {
+                assert!(is_caught(Mutant::$mutant), "nothing catches it");
+            }
+        )*
+    };
 }
+
+tidemark_mutant::for_each_area!(test_each);
 
 /// A scenario catches it too. This shows that random runs still reach an old copy which hears no witness.
 #[test]

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use tidemark_mutant::{Area, Mutant};
+use tidemark_mutant::Mutant;
 
 const VARIABLE: &str = "STORE_MUTANT";
 /// A mutant must be caught within this many seeds.
@@ -21,7 +21,7 @@ pub(super) fn activate_as_told() {
     }));
 }
 
-fn is_caught(mutant: Mutant) -> bool {
+fn assert_caught(mutant: Mutant) {
     // A run that fails deletes nothing.
     let files = super::directory_in_memory();
     let run = Command::new(std::env::current_exe().unwrap())
@@ -33,13 +33,20 @@ fn is_caught(mutant: Mutant) -> bool {
         .unwrap();
     let stderr = String::from_utf8_lossy(&run.stderr);
     let failure = stderr.lines().find(|line| line.starts_with("seed"));
-    println!("{:24} {}", mutant.name(), failure.unwrap_or("SURVIVES"));
-    failure.is_some()
+    println!("{}", failure.unwrap_or_else(|| panic!("nothing catches {mutant:?}")));
 }
 
-#[test]
-fn every_mutant_of_the_store_is_caught() {
-    let mutants = Mutant::ALL.iter().filter(|mutant| mutant.area() == Area::Store);
-    let survivors: Vec<_> = mutants.filter(|mutant| !is_caught(**mutant)).collect();
-    assert!(survivors.is_empty(), "nothing catches {survivors:?}");
+macro_rules! test_each {
+    (Store $($mutant:ident)*) => {
+        $(
+            #[test]
+            #[allow(non_snake_case)]
+            fn $mutant() {
+                assert_caught(Mutant::$mutant);
+            }
+        )*
+    };
+    ($simulated:ident $($mutant:ident)*) => {};
 }
+
+tidemark_mutant::for_each_area!(test_each);
