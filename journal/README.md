@@ -189,6 +189,7 @@ the next number.
 | 382 | [A password whose hash was ever stored needs a new salt](decisions/382-old-hashes-admit-nobody.md) | Old files and backups admit nobody. |
 | 290 | [A guest writes only to win](decisions/290-a-guest-writes-only-to-win.md) | Undone: elections published values that their candidates had replaced. |
 | 295 | [A watcher searches the sweep](decisions/295-a-watcher-searches-the-sweep.md) | The log shows whether a large lease had any of a watcher's keys. |
+| 400 | [The steps of `make test` run side by side](decisions/400-the-steps-of-make-test.md) | One queue of tests, a test for each mutant, and a share of the CPU for each cluster. |
 
 ## Run logs
 

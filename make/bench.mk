@@ -28,9 +28,8 @@ scenarios: build
 	  restart-all catch-up memory $(ARGS)
 
 # The usual load over emulated links, with the clients at the leader and at all nodes.
-ROUND_TRIPS ?= 250us 1ms 2ms
 scenarios-network: build
-	for round_trip in $(ROUND_TRIPS); do for clients in leader all; do \
+	for round_trip in 250us 1ms 2ms; do for clients in leader all; do \
 	  $(SCENARIO) harbor --round-trip $$round_trip --clients $$clients \
 	    --out out/scenario/$$round_trip-$$clients $(ARGS) || exit 1; \
 	done; done

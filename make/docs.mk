@@ -3,4 +3,4 @@
 lint-docs:
 	scripts/check-links
 
-lint check: lint-docs
+lint-sources: lint-docs

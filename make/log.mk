@@ -45,7 +45,7 @@ log-bench-adapters: build
 	$(LOGBENCH) throughput --seconds 2 --contenders $(ADAPTERS)
 
 # The raft-rs adapter with prost. The two codecs exclude each other, so it needs a build of its own.
+WITH_PROST := --release --locked --target-dir target/prost -p tidemark-log-raft-rs --no-default-features --features prost-codec
 log-prost:
-	cargo test --release -p tidemark-log-raft-rs --no-default-features --features prost-codec
-
-test: log-prost
+	cargo test $(WITH_PROST) --doc
+	cargo nextest run $(WITH_PROST)

@@ -1,5 +1,5 @@
 # The outside check: see testing/outside/README.md. It needs root, for namespaces and mounts.
-.PHONY: outside known-issues lint-known-issues
+.PHONY: outside outside-tools known-issues lint-known-issues
 
 OUTSIDE := testing/outside/run --binary target/release/tidemark --known-issues
 
@@ -10,10 +10,15 @@ outside: build
 		$(MAKE) next-version && $(MAKE) build && \
 		OLD_BINARY=$$old RELEASED_BINARY=$$released NEXT_BINARY=$(CURDIR)/target/next-version/tidemark $(OUTSIDE) --out out/outside
 
+CAN_ISOLATE := [ "$$(id -u)" = 0 ] && unshare --net --mount --pid --fork --mount-proc mount -t tmpfs tmpfs /run
+
+# Installs and builds what the cases need, so that no case spends its time limit on that.
+outside-tools:
+	@if $(CAN_ISOLATE); then testing/outside/run --prepare; fi
+
 # The cases that show an open bug or a documented exception every time. Each must still fail, and for its reason.
-# `make test` runs this once it has built the binary.
 known-issues:
-	@if [ "$$(id -u)" = 0 ] && unshare --net --mount --pid --fork --mount-proc mount -t tmpfs tmpfs /run; then \
+	@if $(CAN_ISOLATE); then \
 		$(OUTSIDE) --out out/known-issues $$(cut -d' ' -f1 testing/outside/lists/open testing/outside/lists/exceptions); \
 	else \
 		echo "NOT RUN: the expected failures of the known issues, which need root and namespaces" | tee -a $${TESTS_NOT_RUN:-/dev/null}; \
@@ -22,4 +27,4 @@ known-issues:
 lint-known-issues:
 	@python3 testing/outside/expected.py
 
-lint check: lint-known-issues
+lint-sources: lint-known-issues

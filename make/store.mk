@@ -3,10 +3,11 @@
 
 STORE_SOAK_SEEDS ?= 1000
 
-# Activates each of the store's mutants in turn, and prints the failure that catches it.
-# With `-p` in place of `--workspace`, the features of RocksDB's build would change, and it would be compiled again.
+# Activates each of the store's mutants, and prints the failure that catches it.
+# The other two packages have no library. They give the dependencies the features that they have in the workspace's build.
 store-mutants:
-	cargo test --release --locked --workspace --lib --features tidemark-store/mutants every_mutant_of_the_store -- --nocapture
+	cargo nextest run --release --locked -p tidemark-store -p tidemark -p tidemark-perf --lib \
+		--features tidemark-store/mutants --success-output final safety::mutants::
 
 store-soak:
 	STORE_SEEDS=$(STORE_SOAK_SEEDS) cargo test --release --locked --workspace --lib every_state_is_the_model
