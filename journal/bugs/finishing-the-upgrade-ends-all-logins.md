@@ -10,4 +10,6 @@
 
 **Test.** `a_replaced_hash_keeps_its_password_and_its_live_tokens_but_makes_no_others`, and `finished-upgrade-logs-clients-out`, which needs version 0.1 in `RELEASED_BINARY`.
 
+**Undone at cluster version 12.** The reader of an old backup can make those tokens too, so [they now end](../decisions/382-old-hashes-admit-nobody.md) when that version begins. `etcdctl-outlasts-its-old-password` requires that `etcdctl` goes on.
+
 **Cost.** 432 bytes for each user, until its password changes. A login that only its own connection has kept alive beyond a day still ends.

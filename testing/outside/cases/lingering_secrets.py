@@ -61,6 +61,34 @@ def old_hash(rig: Rig) -> str:
     return "every token was refused"
 
 
+@case("etcdctl-outlasts-its-old-password")
+def old_password(rig: Rig) -> str:
+    """Root's password is set under version 0.1. On the new program, `etcdctl` holds a lock and watches. The upgrade is finished
+    (disarmed: it is not), which ends their tokens. Both must log in again, and go on."""
+    new, rig.binary = rig.binary, os.environ["RELEASED_BINARY"]
+    [n] = rig.cluster(1)
+    for words in ("user add root:secret", "auth enable"):
+        sh("etcdctl", f"--endpoints={n.address}", *words.split())
+    rig.binary, as_root = new, ["--endpoints", n.address, "--user", "root:secret"]
+    restart([n])
+    control(until(lambda: n.http("/readyz")[0] == 200, 60), n.says)
+
+    def etcdctl(words: str) -> subprocess.Popen:
+        return subprocess.Popen(["etcdctl", *as_root, *words.split()], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+    holder, watcher = etcdctl("lock --ttl=5 quay"), etcdctl("watch slot")
+    control("quay/" in holder.stdout.readline(), "it has no lock")
+    time.sleep(2)
+    control(not rig.armed or until(lambda: rig.attempt("upgrade", "finish", *as_root), 60), "not finished")
+    time.sleep(12)
+    sh("etcdctl", *as_root, "put", "slot", "sold")
+    time.sleep(2)
+    watcher.kill()
+    require("quay/" in etcdctl("get --prefix quay").communicate()[0], "the holder has lost its lock")
+    require("sold" in (shown := watcher.communicate()[0]), f"the watcher says {shown[-200:]!r}")
+    return "both go on"
+
+
 @case("one-members-certificate-serves-for-another")
 def shared_name(rig: Rig) -> str:
     """`make-certificates` equips two members. Whichever name a client calls the first by, it must not accept the certificate of the
