@@ -55,7 +55,7 @@ enum Command {
     Inspect(inspect::Args),
     /// Show what a new cluster made from a stopped node's disk would lose, or change that disk's role
     Recover(recover::Args),
-    /// List the spans of keys that a rescue could not read, or serve them again
+    /// List the keys, leases and users that a recovered or restored cluster refuses, or serve them again
     ReleaseSpans(release_spans::Args),
     /// Say that running nodes which count as rebooted have the latest copies of their disks
     Vouch(vouch::Args),

@@ -1,8 +1,7 @@
-//! `tidemark release-spans`: the operator says that the keys which a rescue could not read may be served again.
+//! `tidemark release-spans`: the operator says that what a seed could not know, its [`Quarantine`], may be served again.
 
 use anyhow::{Context, Result, ensure};
-use tidemark_kv::{MissingSpans, ReleaseSpans};
-use tidemark_replica::ClusterVersion;
+use tidemark_kv::{Quarantine, ReleaseSpans};
 use tidemark_server::api::own::RELEASE_SPANS;
 use tidemark_task::outln;
 
@@ -12,7 +11,7 @@ use crate::endpoints::{Endpoints, ensure_one_ledger, statuses};
 pub struct Args {
     #[command(flatten)]
     endpoints: Endpoints,
-    /// Serve all of them as they now are. Without this, they are only listed
+    /// Serve all of it as it now is. Without this, it is only listed
     #[arg(long)]
     confirm: bool,
 }
@@ -24,23 +23,20 @@ pub fn run(args: &Args) -> Result<()> {
         let mut nodes = (clients.iter().zip(&answers))
             .filter_map(|(client, status)| Some((client, status.as_ref().ok()?)));
         ensure_one_ledger(nodes.clone())?;
-        let (client, status) = nodes
+        let (client, _) = nodes
             .find(|(_, it)| it.ready)
             .context("no node at --endpoints is ready: see `tidemark status`")?;
-        let spans = if status.cluster_version < ClusterVersion::SECOND.0 {
-            MissingSpans::default()
-        } else {
-            client.call(RELEASE_SPANS, &ReleaseSpans { is_confirmed: args.confirm }).await?
-        };
-        for span in spans.iter() {
-            outln!("- {span}");
-        }
+        let request = ReleaseSpans { is_confirmed: args.confirm };
+        let quarantine: Quarantine = client.call(RELEASE_SPANS, &request).await?;
+        quarantine.spans().for_each(|span| outln!("- {span}"));
+        quarantine.listed_leases().iter().for_each(|id| outln!("- lease {id:016x}"));
         ensure!(
-            args.confirm || spans.iter().len() == 0,
-            "nothing has been changed. A slot in these spans that was sold may look free. Once you have \
-             entered their keys again, run this with --confirm"
+            args.confirm || quarantine.is_empty(),
+            "nothing has been changed. The cluster refuses {quarantine}. Check that against your own \
+             records: put those keys and grant those leases again, and repeat any recent change of users. \
+             Then run this with --confirm"
         );
-        outln!("No span of keys is refused now.");
+        outln!("No span of keys, no lease and no user is refused now.");
         Ok(())
     })
 }

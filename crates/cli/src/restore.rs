@@ -6,7 +6,7 @@ use anyhow::{Context, bail};
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
 use tidemark_server::config::{Config, Settings, default_runtime_dir};
-use tidemark_server::recover::SPANS_ARE_REFUSED;
+use tidemark_server::recover::explain;
 use tidemark_server::recover::restore::restore;
 use tidemark_store::{Backup, StoreError};
 use tidemark_task::outln;
@@ -46,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let has_differing_rows = differing::is_marked(backup.path())?;
     let mut progress = Progress::start("restoring", Some(backup.listing().bytes()));
-    restore(&backup, &config, |bytes| progress.advance(bytes))
+    let quarantine = restore(&backup, &config, |bytes| progress.advance(bytes))
         .context("the backup cannot be restored")?;
     drop(progress);
     outln!(
@@ -63,8 +63,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if has_differing_rows {
         outln!("WARNING: when the backup was taken, {}", differing::WARNING);
     }
-    if lost_rows.span_count() > 0 {
-        outln!("{SPANS_ARE_REFUSED}");
+    if let Some(words) = explain(&quarantine) {
+        outln!("{words}");
     }
     Ok(())
 }

@@ -128,8 +128,9 @@ pub enum Refusal {
     )]
     RowsDiffer,
     #[error(
-        "tidemark: a rescue could not read all rows among the keys that this request reads; not applied. \
-         An operator must enter them again, and run `tidemark release-spans`"
+        "tidemark: a rescue could not read all rows among the keys that this request reads, or a recovery \
+         cannot know whether their lease has ended; not applied. An operator must check them, and run \
+         `tidemark release-spans --confirm`"
     )]
     RowsMissing,
     #[error(
@@ -137,6 +138,16 @@ pub enum Refusal {
          Delete some, or revoke some rights"
     )]
     PolicyFull,
+    #[error(
+        "tidemark: after a recovery or a restore, the cluster cannot know whether a lease has ended; not \
+         applied. An operator must check its holder, and run `tidemark release-spans --confirm`"
+    )]
+    LeaseInDoubt,
+    #[error(
+        "tidemark: after a recovery or a restore, only root is admitted, since a revocation may have been lost; \
+         not applied. An operator must check the users, and run `tidemark release-spans --confirm`"
+    )]
+    UsersInDoubt,
 }
 
 impl Refusal {
@@ -190,6 +201,8 @@ impl Refusal {
         Self::RowsDiffer,
         Self::RowsMissing,
         Self::PolicyFull,
+        Self::LeaseInDoubt,
+        Self::UsersInDoubt,
     ];
 
     /// The number of the gRPC status code.
@@ -245,8 +258,8 @@ impl Refusal {
             | Self::UpgradeUnfinished
             | Self::PolicyFull
             | Self::LeaseExists => FAILED_PRECONDITION,
-            Self::ValueLost | Self::RowsDiffer | Self::RowsMissing => DATA_LOSS,
-            Self::PermissionDenied | Self::NotAnOperator => PERMISSION_DENIED,
+            Self::ValueLost | Self::RowsDiffer | Self::RowsMissing | Self::LeaseInDoubt => DATA_LOSS,
+            Self::PermissionDenied | Self::NotAnOperator | Self::UsersInDoubt => PERMISSION_DENIED,
             Self::InvalidToken => UNAUTHENTICATED,
         }
     }
@@ -269,7 +282,7 @@ impl Refusal {
     pub fn is_denial(self) -> bool {
         matches!(
             self,
-            Self::PermissionDenied | Self::NotAnOperator | Self::UserEmpty | Self::InvalidToken
+            Self::PermissionDenied | Self::NotAnOperator | Self::UserEmpty | Self::InvalidToken | Self::UsersInDoubt
         )
     }
 

@@ -326,8 +326,7 @@ impl Sequencer {
         judged: Judged<'_>,
         request: impl Fn() -> Result<RequestRef<'a>, Refusal>,
     ) -> Result<(), Refusal> {
-        let rests_on_rows = matches!(judged.verdict, Verdict::AllowedSoFar | Verdict::Blocked(_));
-        if !rests_on_rows && !self.policy.has_changed_since(judged.at) {
+        if !judged.verdict.rests_on_rows() && !self.policy.has_changed_since(judged.at) {
             return judged.verdict.check();
         }
         let request = request()?;
@@ -353,7 +352,7 @@ impl Sequencer {
             (Some(above), below) => {
                 self.policy.confirm(request, judged, &Layered { above, below }, spend)
             }
-            (None, Verdict::AllowedSoFar | Verdict::Blocked(_)) => Err(Refusal::Contended),
+            (None, verdict) if verdict.rests_on_rows() => Err(Refusal::Contended),
             (None, no_rows) => self.policy.confirm(request, judged, no_rows, spend),
         }
     }

@@ -11,7 +11,7 @@ use super::principal::{Principal, Proof};
 use super::rights::{Rights, Role, Use};
 use super::rows::{ROLE_PREFIX, ROOT, RoleRow, SETTINGS_KEY, Settings, USER_PREFIX, UserRow};
 use super::token::Key;
-use crate::ops::missing_spans::MissingSpans;
+use crate::ops::missing_spans::Quarantine;
 use crate::refusal::{POLICY_MIB_MAX, Refusal};
 use crate::rows::span::Span;
 
@@ -31,7 +31,7 @@ struct Rows {
     settings: Settings,
     users: ByName<User>,
     roles: ByName<Role>,
-    missing_spans: MissingSpans,
+    quarantine: Quarantine,
 }
 
 /// Users or roles, each with about the memory that it takes. A clone shares all that is not changed afterwards.
@@ -78,8 +78,8 @@ impl Policy {
                 (Role::of(&row), bytes + each.sum::<usize>())
             };
             rows.roles.set(name, row.map(sized));
-        } else if key == MissingSpans::ROW.1 {
-            rows.missing_spans = MissingSpans::of_row(value);
+        } else if key == Quarantine::ROW.1 {
+            rows.quarantine = Quarantine::of_row(value);
         } else if key == SETTINGS_KEY {
             rows.settings = Settings::decode(value.unwrap_or_default()).unwrap_or(Settings::LOCKED);
         }
@@ -95,9 +95,14 @@ impl Policy {
         self.0.users.bytes + self.0.roles.bytes >= POLICY_MIB_MAX << 20
     }
 
-    /// The spans of keys that nobody may read.
-    pub fn missing_spans(&self) -> &MissingSpans {
-        &self.0.missing_spans
+    /// What is refused because the cluster's seed could not know it.
+    pub fn quarantine(&self) -> &Quarantine {
+        &self.0.quarantine
+    }
+
+    /// Whether users are on, and root is not the only one.
+    pub fn has_users_besides_root(&self) -> bool {
+        self.is_on() && self.0.users.rows.keys().any(|name| **name != *ROOT.as_bytes())
     }
 
     /// How many entries have changed it.
@@ -161,8 +166,18 @@ impl Policy {
                 Some(signer.ok_or(Refusal::InvalidToken)?)
             }
         };
+        self.check_not_quarantined(principal)?;
         let user = user.map(|user| &user.row);
         Ok(Holder { roles, user, is_root: user.is_some_and(|it| it.has_role(ROOT)) })
+    }
+
+    /// Until the release, a seed's users admit only the one whose name is root.
+    ///
+    /// A backup is taken, Eve's rights are revoked, and the backup is restored. She would have them again. If her role
+    /// `root` were enough, she could also release the quarantine herself.
+    fn check_not_quarantined(&self, principal: &Principal) -> Result<(), Refusal> {
+        let is_refused = self.0.quarantine.has_users() && principal.name() != Some(ROOT.as_bytes());
+        if is_refused { Err(Refusal::UsersInDoubt) } else { Ok(()) }
     }
 }
 

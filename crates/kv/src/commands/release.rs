@@ -1,15 +1,15 @@
-//! Lists or releases the [missing spans](MissingSpans).
+//! Lists or releases the [quarantine](Quarantine).
 
 use prost::Message;
 use tidemark_formats::ClusterVersion;
 
 use super::kind::{Access, Kind, Right, Rows};
-use crate::{Keys, MissingSpans, Refusal, Span, Table};
+use crate::{Keys, Quarantine, Refusal, Span, Table};
 
-/// Answers with the missing spans, as they were before it.
+/// Answers with the quarantine, as it was before it.
 #[derive(Clone, PartialEq, Message)]
 pub struct ReleaseSpans {
-    /// Whether to serve their keys from now on. Otherwise it changes nothing.
+    /// Whether to serve all of it from now on. Otherwise it changes nothing.
     #[prost(bool, tag = "1")]
     pub is_confirmed: bool,
 }
@@ -17,23 +17,23 @@ pub struct ReleaseSpans {
 impl Kind for ReleaseSpans {
     const SINCE: ClusterVersion = ClusterVersion::SECOND;
     const ACCESS: Access = Access::Write;
-    type Reply = MissingSpans;
+    type Reply = Quarantine;
 
     fn right(&self) -> Right<'_> {
         Right::Operator
     }
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
-        let (table, key) = MissingSpans::ROW;
+        let (table, key) = Quarantine::ROW;
         vec![(table, Span::Key(key))]
     }
 
-    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<MissingSpans, Refusal> {
-        let (table, key) = MissingSpans::ROW;
+    fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Quarantine, Refusal> {
+        let (table, key) = Quarantine::ROW;
         let value = rows.before.find_value(table, key)?;
         if self.is_confirmed && value.is_some() {
             rows.remove(table, key.into());
         }
-        Ok(MissingSpans::of_row(value.as_deref()))
+        Ok(Quarantine::of_row(value.as_deref()))
     }
 }

@@ -1,23 +1,43 @@
-//! The spans of keys in which a rescue could not read all rows. Nothing is answered from them until an operator releases them.
+//! The *quarantine* is what a cluster's seed could not know. The cluster answers nothing from it until an operator releases it.
 //!
-//! A sold slot whose row is lost looks free, so a claim would sell it again. Plain puts are served, since the operator
-//! enters the keys again with those. A delete answers whether its key existed, and so does an event of a watch.
+//! | It has | Because | So these are refused |
+//! |---|---|---|
+//! | *Missing spans* of keys | A rescue could not read their rows, or their lease's end may never have committed | Reads, compares, deletes and watches. Plain puts are served, since the operator enters the keys again with those |
+//! | Leases | Their rows could not be read, or their ends may never have committed | Whatever would say that such a lease has expired |
+//! | The users | A right may have been revoked by a write that is lost | All requests of users other than root |
 //!
-//! The spans are one row of [`Table::Auth`]. So they are a part of the [`Policy`](crate::auth::Policy), by which every request is judged.
+//! It is one row of [`Table::Auth`]. So it is a part of the [`Policy`](crate::auth::Policy), by which every request is judged.
 
-use bytes::Bytes;
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytes::{Buf, Bytes};
 use prost::Message;
+use tidemark_log::Entry;
 
 use crate::ops::op::Op;
 use crate::rows::key_set::KeyRanges;
-use crate::{Span, Table};
+use crate::{Effects, Span, Table, lease};
 
-/// The value of their row.
+/// Every node keeps the row in memory. So the keys of ended leases are covered by fewer and wider spans beyond these bounds.
+const ENDED_SPANS_MAX: usize = 1024;
+const ENDED_SPAN_BYTES_MAX: usize = 128 << 10;
+/// Beyond this many, every lease is in doubt.
+const LISTED_LEASES_MAX: usize = 8192;
+
+/// The value of its row.
 #[derive(Clone, PartialEq, Eq, Message)]
-pub struct MissingSpans {
+pub struct Quarantine {
     /// They are in order, and do not overlap.
     #[prost(message, repeated, tag = "2")]
     spans: Vec<Ends>,
+    /// In order. This field and the next two exist since cluster version 12.
+    #[prost(sfixed64, repeated, tag = "3")]
+    leases: Vec<i64>,
+    #[prost(bool, tag = "4")]
+    has_all_leases: bool,
+    #[prost(bool, tag = "5")]
+    has_users: bool,
 }
 
 /// A span, in etcd's convention.
@@ -35,47 +55,143 @@ impl Ends {
     }
 }
 
-impl MissingSpans {
-    /// The table and the key of their row.
+impl Quarantine {
+    /// The table and the key of its row.
     pub const ROW: (Table, &[u8]) = (Table::Auth, b"missing-spans");
 
-    /// Reads that row. One that cannot be decoded may have covered any key.
+    /// Reads that row. One that cannot be decoded may have held anything.
     pub fn of_row(value: Option<&[u8]>) -> Self {
-        Self::decode(value.unwrap_or_default())
-            .unwrap_or_else(|_| Self::from_iter([Span::From(b"")]))
+        Self::decode(value.unwrap_or_default()).unwrap_or_else(|_| {
+            Self::from_iter([Span::From(b"")]).with_all_leases(true).with_users(true)
+        })
     }
 
-    /// Each of them, in order.
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = Span<'_>> {
+    /// Says whether any lease may have been lost, and not only those that it lists.
+    #[must_use]
+    pub fn with_all_leases(self, has_all_leases: bool) -> Self {
+        Self { has_all_leases, ..self }
+    }
+
+    /// Says whether the users are in it.
+    #[must_use]
+    pub fn with_users(self, has_users: bool) -> Self {
+        Self { has_users, ..self }
+    }
+
+    /// All that is in either.
+    #[must_use]
+    pub fn union(&self, other: &Self) -> Self {
+        let leases: BTreeSet<_> = self.leases.iter().chain(&other.leases).copied().collect();
+        let has_all_leases =
+            self.has_all_leases || other.has_all_leases || leases.len() > LISTED_LEASES_MAX;
+        Self {
+            leases: if has_all_leases { Vec::new() } else { leases.into_iter().collect() },
+            has_all_leases,
+            has_users: self.has_users || other.has_users,
+            ..self.spans().chain(other.spans()).collect()
+        }
+    }
+
+    /// Adds the leases that these entries end, with their keys. The entries are not known to have committed.
+    ///
+    /// A leader is lost just after it has written the expiry of Alice's lock. The others may have committed that, and
+    /// given the lock to Bob. Or they never got it, and have acknowledged Alice's next renewal. The leader's disk is
+    /// the same in both cases, so neither "Alice holds it" nor "it is free" may be answered.
+    pub fn add_leases_ended_by(&mut self, entries: &[Entry]) {
+        let (mut keys, mut leases) = (KeyRanges::default(), Vec::new());
+        for entry in entries {
+            let leases_before = leases.len();
+            for effect in Effects::of(entry).flatten().filter(|it| it.table == Table::Leases) {
+                // The keys of a closed lease go later, so its entry does not name them.
+                if lease::is_closing(&effect) {
+                    keys.insert(Span::From(b""));
+                } else if effect.content.is_some() {
+                    continue;
+                }
+                leases.extend(effect.key.as_ref().try_get_i64().ok());
+            }
+            for effect in Effects::of(entry).flatten().take_while(|_| leases.len() > leases_before) {
+                if let Some(clear) = effect.begun_clear() {
+                    keys.insert(clear.span());
+                } else if effect.table == Table::Keys {
+                    keys.insert(Span::Key(&effect.key));
+                }
+            }
+        }
+        *self = self.union(&Self { leases, ..keys.spans().collect() });
+        self.join_spans_to_fit();
+    }
+
+    fn join_spans_to_fit(&mut self) {
+        let bytes = |spans: &[Ends]| spans.iter().map(Message::encoded_len).sum::<usize>();
+        while self.spans.len() > ENDED_SPANS_MAX
+            || (self.spans.len() > 1 && bytes(&self.spans) > ENDED_SPAN_BYTES_MAX)
+        {
+            let join = |pair: &[Ends]| Ends {
+                key: pair[0].key.clone(),
+                range_end: pair[pair.len() - 1].range_end.clone(),
+            };
+            self.spans = self.spans.chunks(2).map(join).collect();
+        }
+    }
+
+    /// Whether nothing is refused.
+    pub fn is_empty(&self) -> bool {
+        self.spans.is_empty() && !self.has_leases() && !self.has_users
+    }
+
+    /// Each missing span, in order.
+    pub fn spans(&self) -> impl ExactSizeIterator<Item = Span<'_>> {
         self.spans.iter().map(Ends::span)
     }
 
-    /// Whether the answer or the effect of `op` may depend on a row in them. Both branches of a transaction count.
-    pub(crate) fn are_read_by(&self, op: &Op<'_>) -> bool {
+    /// The leases that it names. [Others](Self::has_lease) may be in it too.
+    pub fn listed_leases(&self) -> &[i64] {
+        &self.leases
+    }
+
+    /// Whether a lease of this id may be alive for its holder, although the cluster lacks it.
+    pub fn has_lease(&self, id: i64) -> bool {
+        self.has_all_leases || self.leases.binary_search(&id).is_ok()
+    }
+
+    /// Whether that holds for any id.
+    pub(crate) fn has_leases(&self) -> bool {
+        self.has_all_leases || !self.leases.is_empty()
+    }
+
+    /// Whether only root and the operator are admitted.
+    pub fn has_users(&self) -> bool {
+        self.has_users
+    }
+
+    /// Whether the answer or the effect of `op` may depend on a row in a missing span. Both branches of a transaction count.
+    pub(crate) fn is_read_by(&self, op: &Op<'_>) -> bool {
         match op {
             _ if self.spans.is_empty() => false,
-            Op::Range(range) => self.overlap(range.span()),
+            Op::Range(range) => self.overlaps(range.span()),
             Op::Put(put) => {
                 (put.prev_kv || put.ignore_value || put.ignore_lease)
-                    && self.overlap(Span::Key(put.key))
+                    && self.overlaps(Span::Key(put.key))
             }
-            Op::Delete(delete) => self.overlap(delete.span()),
+            Op::Delete(delete) => self.overlaps(delete.span()),
             Op::Txn(txn) => {
-                txn.compare.iter().any(|it| self.overlap(it.span()))
-                    || txn.ops().any(|op| self.are_read_by(op))
+                txn.compare.iter().any(|it| self.overlaps(it.span()))
+                    || txn.ops().any(|op| self.is_read_by(op))
             }
         }
     }
 
-    /// Whether any key of `span` is in them.
-    pub fn overlap(&self, span: Span<'_>) -> bool {
+    /// Whether any key of `span` is in a missing span.
+    pub fn overlaps(&self, span: Span<'_>) -> bool {
         let before =
             self.spans.partition_point(|it| it.span().end().is_some_and(|end| end <= span.start()));
         self.spans.get(before).is_some_and(|it| it.span().overlap(span).is_some())
     }
 }
 
-impl<'a> FromIterator<Span<'a>> for MissingSpans {
+/// One with only these missing spans.
+impl<'a> FromIterator<Span<'a>> for Quarantine {
     fn from_iter<I: IntoIterator<Item = Span<'a>>>(spans: I) -> Self {
         let ends = |span: Span<'_>| Ends {
             key: Bytes::copy_from_slice(span.start()),
@@ -84,6 +200,22 @@ impl<'a> FromIterator<Span<'a>> for MissingSpans {
                 _ => Bytes::copy_from_slice(span.end().unwrap_or(b"\0")),
             },
         };
-        Self { spans: KeyRanges::from_iter(spans).spans().map(ends).collect() }
+        Self { spans: KeyRanges::from_iter(spans).spans().map(ends).collect(), ..Self::default() }
+    }
+}
+
+/// What is refused and why, for an operator. It completes the words "the cluster refuses".
+impl fmt::Display for Quarantine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (spans, leases) = (self.spans.len(), self.leases.len());
+        let parts = [
+            (spans > 0).then(|| {
+                format!("to read {spans} missing spans of keys, where a slot that was sold may look free")
+            }),
+            (leases > 0).then(|| format!("to renew {leases} leases, whose ends may never have committed")),
+            self.has_all_leases.then(|| "to call any lease expired, since it may have lost some".into()),
+            self.has_users.then(|| "every user but root, since it may have lost a revocation".into()),
+        ];
+        f.write_str(&parts.into_iter().flatten().collect::<Vec<_>>().join("; and "))
     }
 }

@@ -28,6 +28,15 @@ impl<'a> Op<'a> {
         }
     }
 
+    /// Adds the lease of each of its puts that has one, in either branch.
+    pub fn add_leases_to(&self, leases: &mut Vec<i64>) {
+        match self {
+            Self::Put(put) if put.lease != 0 => leases.push(put.lease),
+            Self::Txn(txn) => txn.ops().for_each(|op| op.add_leases_to(leases)),
+            Self::Put(_) | Self::Range(_) | Self::Delete(_) => {}
+        }
+    }
+
     /// Whether it names a span that `is_wanted`, in either branch.
     pub fn names(&self, is_wanted: &impl Fn(Span<'_>) -> bool) -> bool {
         match self {

@@ -18,7 +18,7 @@ use crate::rows::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::rows::key_set::End;
 use crate::rows::keys::scan_while;
 use crate::state::changed_rows::try_changes_in;
-use crate::{Command, Cost, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor};
+use crate::{Command, Cost, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, lease};
 
 /// A user may have a thousand permissions, and a lease with one key must not take a scan for each.
 const BOUNDED_SCANS_MAX: usize = 4;
@@ -34,11 +34,13 @@ pub(crate) enum Verdict {
     AllowedSoFar,
     /// It is refused for the key of this row of [`Table::Attachments`].
     Blocked(Vec<u8>),
+    /// It is refused for this lease, which is in the quarantine, and is not open.
+    LacksLease(i64),
     Refused(Refusal),
 }
 
 impl Verdict {
-    /// Judges a request. It reads `attachments` only if the request names a lease.
+    /// Judges a request. It reads `attachments`, and the rows of leases, only if the request names a lease.
     pub fn of(request: &RequestRef<'_>, policy: &Policy, attachments: &impl Keys) -> Self {
         Self::with_cost(request, policy, attachments).0
     }
@@ -51,20 +53,29 @@ impl Verdict {
     ) -> (Self, Cost) {
         let mut steps = 0;
         let verdict = judge(request, policy, attachments, &mut steps).unwrap_or_else(Self::Refused);
-        let obstacle = obstacle_to(request, policy).filter(|_| verdict.check().is_ok());
-        (obstacle.map_or(verdict, Self::Refused), Cost::of_rows(steps))
+        let obstacle = verdict.check().ok().and_then(|()| {
+            let refusal = obstacle_to(request, policy).map(Self::Refused);
+            refusal.or_else(|| lease_in_doubt(request, policy, attachments))
+        });
+        (obstacle.unwrap_or(verdict), Cost::of_rows(steps))
+    }
+
+    /// Whether an entry that leaves the policy alone can change it.
+    pub fn rests_on_rows(&self) -> bool {
+        matches!(self, Self::AllowedSoFar | Self::Blocked(_) | Self::LacksLease(_))
     }
 
     pub fn check(&self) -> Result<(), Refusal> {
         match self {
             Self::Allowed | Self::AllowedSoFar => Ok(()),
             Self::Blocked(_) => Err(Refusal::PermissionDenied),
+            Self::LacksLease(_) => Err(Refusal::LeaseInDoubt),
             Self::Refused(refusal) => Err(*refusal),
         }
     }
 }
 
-/// The attachments of the view that a verdict is known to rest on. Later entries can be laid over them.
+/// The attachments and the leases of the view that a verdict is known to rest on. Later entries can be laid over them.
 impl Keys for Verdict {
     fn clears(&self) -> &crate::Clears {
         crate::Clears::NONE
@@ -72,6 +83,8 @@ impl Keys for Verdict {
 
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
         match self {
+            Self::LacksLease(id) if span == Span::Key(&id.to_be_bytes()) => Ok(()),
+            _ if table == Table::Leases => visit(Row::new(table, span.start(), Meta::default(), &[])),
             Self::Blocked(key) if table == Table::Attachments && span.contains(key) => {
                 visit(Row::new(table, key, Meta::default(), &[]))
             }
@@ -80,7 +93,7 @@ impl Keys for Verdict {
     }
 
     fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {
-        unreachable!("an attachment has no value")
+        unreachable!("each of its rows comes with its value")
     }
 }
 
@@ -94,19 +107,43 @@ impl CheckRoot {
 
 /// Why nobody may make this request under this policy, if that is so.
 fn obstacle_to(request: &RequestRef<'_>, policy: &Policy) -> Option<Refusal> {
-    let missing = policy.missing_spans();
+    let quarantine = policy.quarantine();
     match &request.body {
-        Body::Op(op) => missing.are_read_by(op).then_some(Refusal::RowsMissing),
-        Body::Page(range) => missing.overlap(range.span()).then_some(Refusal::RowsMissing),
+        Body::Op(op) => quarantine.is_read_by(op).then_some(Refusal::RowsMissing),
+        Body::Page(range) => quarantine.overlaps(range.span()).then_some(Refusal::RowsMissing),
         // A lease may have had keys anywhere.
         Body::Command(Command::TimeToLive(it)) => {
-            (it.keys && missing.overlap(Span::From(b""))).then_some(Refusal::RowsMissing)
+            (it.keys && quarantine.overlaps(Span::From(b""))).then_some(Refusal::RowsMissing)
+        }
+        Body::Command(Command::ListLeases(_)) => {
+            quarantine.has_leases().then_some(Refusal::LeaseInDoubt)
         }
         Body::Command(Command::ChangeUsers(change)) => {
             (change.adds() && policy.is_full()).then_some(Refusal::PolicyFull)
         }
         Body::Command(_) => None,
     }
+}
+
+/// Nobody is told that a lease in the quarantine has expired. It serves again once it has been granted again.
+///
+/// Alice renews her lease, and the block with its row is then destroyed. "Expired" would come before her TTL has passed.
+fn lease_in_doubt(request: &RequestRef<'_>, policy: &Policy, keys: &impl Keys) -> Option<Verdict> {
+    let (quarantine, mut ids) = (policy.quarantine(), Vec::new());
+    match &request.body {
+        _ if !quarantine.has_leases() => {}
+        Body::Op(op) => op.add_leases_to(&mut ids),
+        Body::Command(Command::Renew(it)) => ids.clone_from(&it.ids),
+        Body::Command(Command::TimeToLive(it)) => ids.push(it.id),
+        Body::Command(Command::CheckOpen(it)) => ids.push(it.id),
+        Body::Command(_) | Body::Page(_) => {}
+    }
+    let mut in_doubt = ids.into_iter().filter(|id| quarantine.has_lease(*id));
+    in_doubt.find_map(|id| match lease::check_open(keys, id) {
+        Ok(()) => None,
+        Err(Refusal::LeaseNotFound) => Some(Verdict::LacksLease(id)),
+        Err(refusal) => Some(Verdict::Refused(refusal)),
+    })
 }
 
 fn judge(

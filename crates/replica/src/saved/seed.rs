@@ -36,6 +36,9 @@ pub struct Seed {
     /// The names of that cluster's members, past and present. They are not sent to other nodes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) names: Vec<Name>,
+    /// A hash of the missing spans with which a recovery made it. It is not sent either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spans_digest: Option<u64>,
 }
 
 impl Seed {
@@ -50,6 +53,7 @@ impl Seed {
             earlier_losses: membership.losses.clone(),
             version: membership.version,
             names: membership.names_for_successor(),
+            spans_digest: None,
         })
     }
 

@@ -72,7 +72,7 @@ impl<A, B, V: Carries<A>, W: Carries<B>> Carries<(A, B)> for (V, W) {
 macro_rules! wire_struct {
     ($(#[$meta:meta])* $vis:vis $name:ident carries $carried:path {
         $($field:ident: $form:ty),* $(,)?
-    } $(without $local:ident)?) => {
+    } $(without $($local:ident),+)?) => {
         $(#[$meta])*
         #[derive(serde::Serialize, serde::Deserialize)]
         $vis struct $name {
@@ -87,7 +87,7 @@ macro_rules! wire_struct {
             fn unpack(self) -> $carried {
                 $carried {
                     $($field: $crate::wire::carry::Carries::unpack(self.$field),)*
-                    $($local: Default::default())?
+                    $($($local: Default::default(),)+)?
                 }
             }
         }

@@ -12,7 +12,7 @@ pub const INIT: &str = "/tidemark.Node/Init";
 pub const VOUCH: &str = "/tidemark.Disk/Vouch";
 /// Takes an [`Empty`] and returns a [`FinishUpgradeReply`]. It is safe to repeat. `FAILED_PRECONDITION` is a refusal.
 pub const FINISH_UPGRADE: &str = "/tidemark.Upgrade/Finish";
-/// Takes a [`ReleaseSpans`](tidemark_kv::ReleaseSpans) and returns the [`MissingSpans`](tidemark_kv::MissingSpans). It is safe to repeat.
+/// Takes a [`ReleaseSpans`](tidemark_kv::ReleaseSpans) and returns the [`Quarantine`](tidemark_kv::Quarantine). It is safe to repeat.
 pub const RELEASE_SPANS: &str = "/tidemark.Rescue/ReleaseSpans";
 
 /// A request without fields.

@@ -166,10 +166,11 @@ impl StatusReporter {
         status.missing_values = damage.missing_values;
         status.lost_values = damage.lost_values;
         status.warnings.extend(damage.warning());
-        if let count @ 1.. = self.sources.store.policy().missing_spans().iter().len() {
+        let policy = self.sources.store.policy();
+        if !policy.quarantine().is_empty() {
             status.warnings.push(format!(
-                "a rescue has left {count} missing spans of keys, in which reads and compares are refused. \
-                 `tidemark release-spans` names them"
+                "this cluster was made from a seed. Until you run `tidemark release-spans --confirm`, it refuses {}",
+                policy.quarantine()
             ));
         }
 

@@ -9,7 +9,9 @@
 //! kept is read first, into a [`Preview`]. Accepting the loss then saves the seed's identity, replaces a
 //! damaged state by what can be read of it, and applies the log up to where the preview said. After a
 //! crash the node is as it was, or is a seed that `init` refuses until its state has got that far. Either
-//! way the command can be run again, and reports the same loss. A known issue is that it may add a span of all keys.
+//! way the command can be run again, and reports the same loss.
+//!
+//! What the disk cannot know goes into the new cluster's [`Quarantine`], until the operator releases it.
 
 pub(crate) mod clock;
 pub mod local_backup;
@@ -22,11 +24,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_core::{LogDirectory, examine_log};
+use tidemark_kv::Quarantine;
 use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
 };
 use tidemark_replica::{BootError, ClusterVersion, DiskId, Doubt, Identity, Name, Seed};
-use tidemark_store::{ReadableState, Store, cluster_version_in, list_of_differences};
+use tidemark_store::{KeySpan, ReadableState, Store, cluster_version_in, list_of_differences};
 
 use self::origin::OwnCluster;
 use self::remains::{
@@ -39,9 +42,15 @@ use crate::formats::{self, Entries};
 /// The name of a seed whose disk had lost its log, and its name with that. No `--initial-cluster` can list it.
 const UNNAMED: &str = "this disk, which has no name,";
 
-/// What the operator must know of a seed with missing spans.
-pub const SPANS_ARE_REFUSED: &str = "The new cluster refuses to read those keys until you run `tidemark release-spans`. \
-    None of its members can run version 0.1.";
+/// What the operator must know of a seed with this quarantine, unless that is empty.
+pub fn explain(quarantine: &Quarantine) -> Option<String> {
+    (!quarantine.is_empty()).then(|| {
+        format!(
+            "UNTIL YOU RUN `tidemark release-spans --confirm`, the new cluster refuses {quarantine}. \
+             Without --confirm, that command lists what to check."
+        )
+    })
+}
 
 /// The directory of a stopped node. If it has a log, it is locked for as long as this exists.
 pub struct Recovery {
@@ -215,8 +224,12 @@ impl Recovery {
         let first_uncertain = identity.first_uncertain(kept_terms, remains.applied, remains.kept);
         let contested =
             Some(first_uncertain).filter(|first| had_rival && *first <= seed.last.index);
+        seed.spans_digest = Some(KeySpan::digest(&remains.missing_spans()));
         if let Some(first_lost) = state.map(ReadableState::first_lost).transpose()?.flatten() {
             seed.first_lost = seed.first_lost.min(first_lost);
+        }
+        if let Some(contested) = contested {
+            remains.find_ended_leases(reader.as_ref(), contested)?;
         }
         let synced_mark = log.as_ref().map(|log| log.synced_mark).unwrap_or_default();
         let claimed = match &identity.seed {
@@ -337,6 +350,21 @@ impl Preview {
         doubt.max(found_now).max(Some(self.claimed)).filter(|furthest| *furthest > self.seed.last)
     }
 
+    /// Names the leases whose ends are in doubt, and says what the new cluster will refuse.
+    fn describe_quarantine(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ended = &self.remains.ended_leases;
+        if !ended.is_empty() {
+            writeln!(
+                f,
+                "Some leases end in entries that are not known to have committed. Their holders may have \
+                 renewed them since, or others may have taken their keys:"
+            )?;
+            ended.listed_leases().iter().try_for_each(|id| writeln!(f, "- lease {id:016x}"))?;
+            ended.spans().try_for_each(|span| writeln!(f, "- the keys {span}"))?;
+        }
+        explain(&self.remains.quarantine()).map_or(Ok(()), |words| writeln!(f, "{words}"))
+    }
+
     /// Says what is damaged, and names each key that is lost with it.
     fn describe_damage(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Remains { faults, lost_values, log_damage, kept, .. } = &self.remains;
@@ -405,7 +433,6 @@ impl Preview {
                 spans.len()
             )?;
             spans.iter().try_for_each(|span| writeln!(f, "- {span}"))?;
-            writeln!(f, "{SPANS_ARE_REFUSED}")?;
         }
         Ok(())
     }
@@ -584,6 +611,7 @@ impl fmt::Display for Preview {
             )?;
         }
         self.describe_damage(f)?;
+        self.describe_quarantine(f)?;
         if identity.former.is_some() || found.as_ref().is_some_and(|it| it.copied.is_some()) {
             writeln!(
                 f,

@@ -16,7 +16,7 @@ use std::ops::RangeInclusive;
 
 use tidemark_log::{Index, Reader};
 use tidemark_replica::{Identity, Lineage, Membership};
-use tidemark_store::{ReadableState, StoreError};
+use tidemark_store::{KeySpan, ReadableState, StoreError};
 
 /// Whose a state is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,7 @@ pub(super) enum Origin {
 }
 
 /// What a node knows of its cluster, apart from what its state says.
+#[derive(Default)]
 pub(super) struct OwnCluster {
     /// The cluster's id, and that of a seed which the state may not have moved on from.
     ids: Vec<u64>,
@@ -36,6 +37,8 @@ pub(super) struct OwnCluster {
     seeded: Option<Lineage>,
     /// Whether the node is a seed that reports a loss from the first revision, as one with missing spans does.
     is_seed_of_a_rescue: bool,
+    /// The digest of the missing spans that it was made a seed with, if it says.
+    accepted_spans: Option<u64>,
 }
 
 /// What one membership says of the state in which it was found.
@@ -56,12 +59,13 @@ impl OwnCluster {
             ids: ids.into_iter().flatten().collect(),
             seeded: identity.membership.seeded.or(of_seed),
             is_seed_of_a_rescue: seed.is_some_and(|it| it.first_lost == Index(1)),
+            accepted_spans: seed.and_then(|it| it.spans_digest),
         }
     }
 
     /// For a node that tells only its cluster's id. No other cluster then passes for an earlier one of its own.
     pub fn with_id(id: Option<u64>) -> Self {
-        Self { ids: id.into_iter().collect(), seeded: None, is_seed_of_a_rescue: false }
+        Self { ids: id.into_iter().collect(), ..Self::default() }
     }
 
     /// Whether the log still says which cluster it is of. If not, any state is the node's own.
@@ -69,8 +73,10 @@ impl OwnCluster {
         !self.ids.is_empty()
     }
 
-    pub fn may_be_rescued_seed(&self) -> bool {
-        self.is_seed_of_a_rescue || !self.is_known()
+    /// Whether an earlier rescue may have left missing spans besides those that the state now `shows`.
+    pub fn may_have_other_spans(&self, shows: &[KeySpan]) -> bool {
+        let are_all_shown = [&[], shows].map(KeySpan::digest).map(Some).contains(&self.accepted_spans);
+        (self.is_seed_of_a_rescue && !are_all_shown) || !self.is_known()
     }
 
     pub fn judge(&self, state: &ReadableState) -> Result<Origin, StoreError> {
@@ -148,7 +154,7 @@ mod tests {
         let stranger = claim(1, 9, 9);
         let seed_last = Position { term: Term(1), index: Index(50) };
         let seeded = Some(Lineage { root: 1, first_index: Index(1000), seed_last });
-        let cluster = OwnCluster { ids: vec![2], seeded, is_seed_of_a_rescue: false };
+        let cluster = OwnCluster { ids: vec![2], seeded, ..OwnCluster::default() };
         for (row, (claims, applied, has_gap, expected)) in [
             (&[first, own][..], 1010, true, Own),
             (&[first], 1010, true, Unproven),

@@ -15,14 +15,16 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tidemark_kv::{Effects, MissingSpans, Table, has_corrupt_body, kind, link};
+use tidemark_kv::auth::Policy;
+use tidemark_kv::{Effects, Quarantine, Table, has_corrupt_body, kind, link};
 use tidemark_log::{
-    Config, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
+    Config, Entry, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
 use tidemark_replica::{ClusterConfig, Halt, Identity, Lineage, Membership, WINDOW_DEFAULT};
 use tidemark_store::{
@@ -68,6 +70,10 @@ pub(super) struct Remains {
     pub lost_values: Vec<LostValue>,
     /// Where the last entries come from, if not from the node's log. A second one is a salvage of the first.
     pub sequels: Vec<Sequel>,
+    /// The policy as of `kept`.
+    policy: Policy,
+    /// The leases, with their keys, whose ends are kept and may not have committed.
+    pub ended_leases: Quarantine,
 }
 
 /// Entries that the node's log does not give.
@@ -107,7 +113,7 @@ impl Remains {
         for (path, is_live) in [(live, true), (damaged, false)] {
             let Some(path) = path else { continue };
             let mut state = ReadableState::read(&path, &readers, on_bytes)?;
-            if cluster.may_be_rescued_seed() {
+            if cluster.may_have_other_spans(&state.missing_spans()) {
                 state.note_may_be_rescued_seed()?;
             }
             let origin = cluster.judge(&state)?;
@@ -193,6 +199,7 @@ impl Remains {
         let lost_values = state.as_ref().map_or(&[][..], ReadableState::lost_values).to_vec();
         let membership = state.as_ref().map(membership_of).transpose()?.flatten();
         let memberships = (applied.index.0 > 0).then_some(membership).into_iter().collect();
+        let policy = state.as_ref().map(ReadableState::policy).transpose()?.unwrap_or_default();
         let mut remains = Self {
             state,
             memberships,
@@ -208,6 +215,8 @@ impl Remains {
             log_damage: None,
             lost_values,
             sequels: Vec::new(),
+            policy,
+            ended_leases: Quarantine::default(),
         };
         match log.filter(|log| log.terms.term(applied.index) == Some(applied.term)) {
             Some(log) => remains.follow(log, on_bytes)?,
@@ -234,9 +243,13 @@ impl Remains {
                             lost_keys
                                 .retain(|key| !clear.emptied().is_some_and(|it| it.contains(key)));
                         }
+                        if effect.table == Table::Auth {
+                            let value = effect.content.as_ref().map(|(_, value)| &value[..]);
+                            self.policy.apply(&effect.key, value);
+                        }
                         match (effect.table, &mut self.state) {
                             (Table::Keys, _) => _ = lost_keys.remove(&effect.key),
-                            (Table::Auth, Some(state)) if effect.key != MissingSpans::ROW.1 => {
+                            (Table::Auth, Some(state)) if effect.key != Quarantine::ROW.1 => {
                                 state.note_later_change_of_users();
                             }
                             _ => {}
@@ -364,6 +377,28 @@ impl Remains {
         Ok(())
     }
 
+    /// Finds the leases that the kept entries end from `contested` on. `log` is the one that was followed.
+    ///
+    /// The state has applied only committed entries, unless it is a seed's, and then it has their leases on record.
+    pub fn find_ended_leases(
+        &mut self,
+        log: Option<&Reader>,
+        contested: Index,
+    ) -> Result<(), NodeError> {
+        let indexes = contested.max(self.applied.index + 1)..=self.kept.index;
+        for entries in kept_entries(log, &self.sequels, indexes) {
+            self.ended_leases.add_leases_ended_by(&entries?);
+        }
+        Ok(())
+    }
+
+    /// What the new cluster will refuse until it is released.
+    pub fn quarantine(&self) -> Quarantine {
+        let of_state = self.state.as_ref().map(ReadableState::added_quarantine).unwrap_or_default();
+        let has_users = self.policy.has_users_besides_root() && !self.loses_users();
+        self.policy.quarantine().union(&of_state).union(&self.ended_leases).with_users(has_users)
+    }
+
     /// Makes all that is kept the state in `state_dir`, and sets aside what that replaces. `log` is the one that
     /// was followed. `unsure` has the arguments of [`Store::note_first_lost`], if that is needed. The caller takes a snapshot.
     pub fn into_store(
@@ -372,20 +407,13 @@ impl Remains {
         log: &Reader,
         mut unsure: Option<(Index, Index)>,
     ) -> Result<Store, NodeError> {
-        let Self { state, sequels, applied, kept, is_usable_as_it_is, .. } = self;
-        let mut next = applied.index + 1;
-        let mut tail = std::iter::from_fn(|| {
-            let (begun, later) = sequels.split_at(sequels.partition_point(|it| it.after < next));
-            let reader = begun.last().map_or(log, |it| &it.reader);
-            let through = later.first().map_or(kept.index, |it| it.after);
-            let entries =
-                (next <= kept.index).then(|| reader.entries(next, through, APPLY_BYTES_MAX))?;
-            Some(entries.inspect(|entries| next = next + entries.len() as u64))
-        });
+        let Self { state, sequels, applied, kept, is_usable_as_it_is, mut ended_leases, .. } = self;
+        let mut tail = kept_entries(Some(log), &sequels, applied.index + 1..=kept.index);
         if let Some(mut state) = state.filter(|_| !is_usable_as_it_is) {
             if let Some((first_lost, contested)) = unsure.take() {
                 state.note_first_lost(first_lost, contested);
             }
+            state.note_ended_leases(&std::mem::take(&mut ended_leases));
             rescue_state(state_dir, &state, &mut tail)?;
         } else if is_usable_as_it_is {
             set_damaged_state_aside(state_dir)?;
@@ -395,6 +423,9 @@ impl Remains {
         let store = Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))?;
         if let Some((first_lost, contested)) = unsure {
             store.note_first_lost(first_lost, contested)?;
+        }
+        if !ended_leases.is_empty() {
+            store.note_ended_leases(&ended_leases)?;
         }
         for entries in tail {
             store.apply(&entries?)?;
@@ -467,6 +498,24 @@ impl Remains {
         let unreleased = self.state.as_ref().map(ReadableState::unreleased_spans);
         [self.missing_spans(), unreleased.unwrap_or_default()].concat()
     }
+}
+
+/// The kept entries at these `indexes`, a few megabytes at a time. `log` has those before the first of the `sequels`.
+fn kept_entries<'a>(
+    log: Option<&'a Reader>,
+    sequels: &'a [Sequel],
+    indexes: RangeInclusive<Index>,
+) -> impl Iterator<Item = Result<Vec<Entry>, tidemark_log::Error>> {
+    let (mut next, last) = indexes.into_inner();
+    std::iter::from_fn(move || {
+        if next > last {
+            return None;
+        }
+        let (begun, later) = sequels.split_at(sequels.partition_point(|it| it.after < next));
+        let reader = begun.last().map(|it| &it.reader).or(log).expect("a log gave each kept entry");
+        let entries = reader.entries(next, later.first().map_or(last, |it| it.after), APPLY_BYTES_MAX);
+        Some(entries.inspect(|entries| next = next + entries.len() as u64))
+    })
 }
 
 /// Whether a hash proves the entry that `salvage` has made of the bad record at `index`, and has written to `log`.

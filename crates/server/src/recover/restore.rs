@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_core::LogDirectory;
+use tidemark_kv::Quarantine;
 use tidemark_replica::{Membership, Seed};
 use tidemark_store::{Backup, Store, StoreConfig, StoreError, cluster_version_in, verify_state};
 
@@ -27,12 +28,12 @@ use crate::formats::{self, Entries};
 const MARKER: &str = "RESTORING";
 
 /// Restores `backup`, or carries on with a restore that was interrupted. `on_bytes` is told of each
-/// piece that is copied or was there already.
+/// piece that is copied or was there already. Returns what the new cluster will refuse.
 pub fn restore(
     backup: &Backup,
     config: &Config,
     on_bytes: impl FnMut(usize) + Send,
-) -> Result<(), NodeError> {
+) -> Result<Quarantine, NodeError> {
     super::clock::check_against_backup(backup.path(), std::time::SystemTime::now())?;
     let created = config.data_dir.ancestors().take_while(|it| !it.exists()).count();
     let _lock = DirectoryLock::take(&config.data_dir)?;
@@ -69,10 +70,11 @@ pub fn restore(
     if !backup.missing_spans()?.is_empty() {
         guard_missing_spans(&mut seed);
     }
+    let quarantine = store.planned_quarantine()?;
     drop(store);
     let found = LogFiles(config.for_log()).examine()?;
     open_as_seed(found, config.for_replica(0).name, seed)?.close()?;
-    marker.remove()
+    marker.remove().map(|()| quarantine)
 }
 
 /// A directory whose restore has not finished must not be served or recovered.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_kv::auth::Policy;
-use tidemark_kv::{
+use tidemark_kv::{Quarantine, 
     Clears, Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span,
     Table, Undo, UndoCursor, ValueId, View, Visitor,
 };
@@ -122,6 +122,11 @@ impl StoreView {
         let record = self.get(layout::GAPS_KEY)?;
         layout::decode_gaps(record.as_deref().unwrap_or_default())
             .ok_or_else(|| self.corrupt_record())
+    }
+
+    /// A seed's record of the leases whose ends may not have committed.
+    pub(crate) fn ended_leases(&self) -> Result<Quarantine, StoreError> {
+        Ok(Quarantine::of_row(self.get(layout::ENDED_LEASES_KEY)?.as_deref()))
     }
 
     fn read_policy(&self) -> Result<Policy, StoreError> {

@@ -2,14 +2,14 @@
 //!
 //! - A [`LostValue`] has its row. A read of that key fails, so nobody is misled.
 //! - In a [`KeySpan`], rows could not be read. A key there may be missing, may have an older value, or may
-//!   be back although it was deleted. An operator has to accept that, and the new cluster [refuses](MissingSpans) to read there.
+//!   be back although it was deleted. An operator has to accept that, and the new cluster [refuses](Quarantine) to read there.
 
 use std::fmt;
 
 use bytes::Bytes;
-use prost::Message;
-use tidemark_kv::{MissingSpans, Span, Table, Write};
+use tidemark_kv::{Quarantine, Span, Table};
 use tidemark_log::Index;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{At, StoreError};
 use crate::rows::rocks::Records;
@@ -42,6 +42,18 @@ impl KeySpan {
         self.first <= *key && self.last.as_ref().is_none_or(|last| *last >= *key)
     }
 
+    /// A hash that tells one list of spans from another. It is stored.
+    pub fn digest(spans: &[Self]) -> u64 {
+        let mut hasher = Xxh3::new();
+        for Self { first, last, .. } in spans {
+            for key in [first, last.as_ref().unwrap_or(&Bytes::new())] {
+                hasher.update(&(key.len() as u64).to_le_bytes());
+                hasher.update(key);
+            }
+        }
+        hasher.digest()
+    }
+
     /// The spans outside which every key is right, although the records in `gaps` are lost.
     ///
     /// A voyage is deleted, and the one row that hides its keys is lost before they are swept. They are back, far from
@@ -70,7 +82,7 @@ pub(crate) fn recorded_gaps(records: &dyn Records) -> Result<Vec<Gap>, StoreErro
 
 /// The spans that the cluster of these records refuses, since nobody has released them after an earlier rescue.
 pub(crate) fn unreleased_spans(records: &dyn Records) -> Result<Vec<KeySpan>, StoreError> {
-    let [key, _] = layout::span_list_keys();
+    let [key, ..] = layout::span_list_keys();
     let found = match records.as_db() {
         Some(db) => db.get(&key).at(records.path())?.map(Box::from),
         None => records.find(&key)?,
@@ -85,17 +97,21 @@ pub(crate) fn unreleased_spans(records: &dyn Records) -> Result<Vec<KeySpan>, St
         let first = Bytes::copy_from_slice(span.start());
         KeySpan { first, last: last.map(Bytes::copy_from_slice), is_for_large_deletes: false }
     };
-    Ok(MissingSpans::of_row(records.row(&record)?.value).iter().map(with_both_ends).collect())
+    Ok(Quarantine::of_row(records.row(&record)?.value).spans().map(with_both_ends).collect())
 }
 
-/// The write by which the entry at `index` adds the keys of `gaps` to the spans that are refused `already`.
-pub(crate) fn refusal_of(gaps: &[Gap], already: &MissingSpans, index: Index) -> Option<Write> {
+/// What a seed adds to its cluster's quarantine, given the `gaps` of its rescues and its record of `ended_leases`.
+///
+/// A lease outlasts a gap unless both its row and its deadline may be in one. A gap in the clears may stand for
+/// a lost quarantine.
+pub(crate) fn quarantine_of(gaps: &[Gap], ended_leases: &Quarantine) -> Quarantine {
     let ends = |span: KeySpan| (span.first, [&span.last.unwrap_or_default()[..], b"\0"].concat());
     let ends: Vec<_> = KeySpan::all_of(gaps).into_iter().map(ends).collect();
-    let spans: MissingSpans =
-        ends.iter().map(|(key, end)| Span::new(key, end)).chain(already.iter()).collect();
-    (!ends.is_empty())
-        .then(|| Write::of_seed(MissingSpans::ROW.1, spans.encode_to_vec().into(), index))
+    let may_lack = |table| gaps.iter().any(|gap| may_hold_rows_of(table, gap));
+    let may_lack_leases = (may_lack(Table::Leases) && may_lack(Table::Deadlines))
+        || gaps.iter().any(layout::may_hold_clears);
+    let unread: Quarantine = ends.iter().map(|(key, end)| Span::new(key, end)).collect();
+    unread.with_all_leases(may_lack_leases).union(ended_leases)
 }
 
 impl fmt::Display for LostValue {

@@ -19,10 +19,10 @@ use bytes::Bytes;
 use rust_rocksdb::DB;
 use tempfile::TempDir;
 use tidemark_disk::RealDisk;
-use tidemark_kv::auth::locked_row;
+use tidemark_kv::auth::{Policy, locked_row};
 use tidemark_kv::lease::Age;
 use tidemark_kv::{
-    Clears, Effect, Effects, Membership, Progress, Table, ValueId, Write, writes_of,
+    Clears, Effect, Effects, Membership, Progress, Quarantine, Table, ValueId, Write, writes_of,
 };
 use tidemark_log::{Index, Position, Reader};
 
@@ -37,7 +37,7 @@ use crate::files::directory::StateDirectory;
 use crate::files::durable;
 use crate::format::{format_like, raise_format_file};
 use crate::parallel::{THREADS_MAX, fold_in_parallel};
-use crate::repair::loss::{KeySpan, LostValue, recorded_gaps, unreleased_spans};
+use crate::repair::loss::{KeySpan, LostValue, quarantine_of, recorded_gaps, unreleased_spans};
 use crate::rows::rocks::layout;
 use crate::rows::rocks::layout::{BLOB_TOMBSTONE, Gap, OTHER_ROW, ROW, may_hold_rows_of};
 use crate::rows::rocks::{
@@ -71,6 +71,8 @@ pub struct ReadableState {
     hidden_lost_values: usize,
     /// See [`Self::note_first_lost`].
     noted_first_lost: Option<Index>,
+    /// What it has on record as a seed, with what [`Self::note_ended_leases`] has added.
+    ended_leases: Quarantine,
     /// See [`Self::note_later_change_of_users`].
     are_users_changed_later: bool,
 }
@@ -130,6 +132,7 @@ impl ReadableState {
         let earlier_gaps = recorded_gaps(records.get())?;
         let renumbering = records.get().find(layout::RENUMBERING_KEY)?;
         let renumbering = renumbering.as_deref().and_then(Renumbering::decode).unwrap_or_default();
+        let ended_leases = Quarantine::of_row(records.get().find(layout::ENDED_LEASES_KEY)?.as_deref());
         let lost_values = Vec::new();
         let mut state = Self {
             records,
@@ -147,6 +150,7 @@ impl ReadableState {
             lost_values,
             hidden_lost_values: 0,
             noted_first_lost: None,
+            ended_leases,
             are_users_changed_later: false,
         };
         let checks = state.checks_in_rows()?;
@@ -334,6 +338,11 @@ impl ReadableState {
         self.renumbering.plan(contested);
     }
 
+    /// Like [`Store::note_ended_leases`](crate::Store::note_ended_leases), for the state that is rescued from it.
+    pub fn note_ended_leases(&mut self, ended: &Quarantine) {
+        self.ended_leases = self.ended_leases.union(ended);
+    }
+
     /// Tells it that an entry of its [`Tail`] changes users or roles.
     pub fn note_later_change_of_users(&mut self) {
         self.are_users_changed_later = true;
@@ -403,6 +412,23 @@ impl ReadableState {
     /// The spans that its cluster refused already. If their list is lost, [`Self::missing_spans`] has all keys.
     pub fn unreleased_spans(&self) -> Vec<KeySpan> {
         unreleased_spans(self.records()).unwrap_or_default()
+    }
+
+    /// The keys and the leases that a seed which is made of it adds to the quarantine of its [policy](Self::policy).
+    pub fn added_quarantine(&self) -> Quarantine {
+        quarantine_of(&self.all_gaps(), &self.ended_leases)
+    }
+
+    /// The policy of the rows that can be read.
+    pub fn policy(&self) -> Result<Policy, StoreError> {
+        let (records, mut policy) = (self.records(), Policy::default());
+        for record in records.with_prefix(OTHER_ROW) {
+            let record = record?;
+            if let Some((Table::Auth, key)) = layout::split_row_key(&record.0) {
+                policy.apply(key, records.row(&record)?.value);
+            }
+        }
+        Ok(policy)
     }
 
     /// Whether a rescue drops all users and roles, and refuses everybody but the operator.

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use prost::Message;
 use tidemark_formats::ClusterVersion;
-use tidemark_kv::{History, Progress, Table, View, Write, kind, writes_of};
+use tidemark_kv::{History, Progress, Quarantine, Table, View, Write, kind, writes_of};
 use tidemark_log::{Entry, Index, Position};
 
 use super::Store;
@@ -15,10 +16,10 @@ use crate::database::stats::StoreStats;
 use crate::database::view::StoreView;
 use crate::error::StoreError;
 use crate::format::raise_format_file;
-use crate::repair::loss::{KeySpan, refusal_of};
+use crate::repair::loss::{KeySpan, quarantine_of};
 use crate::repair::unswept::Unswept;
 use crate::rows::rocks::layout::{
-    Batch, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of,
+    Batch, ENDED_LEASES_KEY, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of,
 };
 
 impl Store {
@@ -51,6 +52,22 @@ impl Store {
         self.view().first_lost()
     }
 
+    /// Records that this seed is about to apply entries which may never have committed, and which end these leases.
+    /// The record is durable no later than those entries.
+    pub fn note_ended_leases(&self, ended: &Quarantine) -> Result<(), StoreError> {
+        let mut batch = self.writer.lock();
+        batch.clear();
+        batch.record(ENDED_LEASES_KEY, &self.view().ended_leases()?.union(ended).encode_to_vec());
+        self.write(&mut batch, self.progress(), &[], None).map(drop)
+    }
+
+    /// The quarantine with which [`Self::skip_to`] would begin a cluster.
+    pub fn planned_quarantine(&self) -> Result<Quarantine, StoreError> {
+        let (view, policy) = (self.view(), self.policy());
+        let added = quarantine_of(&view.gaps()?, &view.ended_leases()?);
+        Ok(policy.quarantine().union(&added).with_users(policy.has_users_besides_root()))
+    }
+
     /// Whether this is the state of a seed that a rescue has left with missing spans.
     pub fn is_seed_with_missing_spans(&self) -> Result<bool, StoreError> {
         Ok(!KeySpan::all_of(&self.view().gaps()?).is_empty())
@@ -69,7 +86,7 @@ impl Store {
         let mut batch = self.writer.lock();
         batch.clear();
         if cluster_version_of(&entry.payload) >= ClusterVersion::SECOND {
-            self.refuse_missing_spans(&mut batch, index)?;
+            self.begin_quarantine(&mut batch, index)?;
         }
         if cluster_version_of(&entry.payload) >= ClusterVersion::THIRD
             && let Some((key, value)) = self.policy().barring_row()
@@ -84,11 +101,12 @@ impl Store {
         self.snapshot_and_wait().map(drop)
     }
 
-    /// Turns a seed's record of its gaps into the row by which its cluster, which begins at `index`, refuses them.
-    fn refuse_missing_spans(&self, batch: &mut Batch, index: Index) -> Result<(), StoreError> {
-        if let Some(write) = refusal_of(&self.view().gaps()?, self.policy().missing_spans(), index)
-        {
-            self.seed_policy(batch, index, &write);
+    /// Turns what a seed cannot know into the row by which its cluster, which begins at `index`, refuses that.
+    fn begin_quarantine(&self, batch: &mut Batch, index: Index) -> Result<(), StoreError> {
+        let quarantine = self.planned_quarantine()?;
+        if quarantine != *self.policy().quarantine() {
+            let value = quarantine.encode_to_vec().into();
+            self.seed_policy(batch, index, &Write::of_seed(Quarantine::ROW.1, value, index));
         }
         Ok(())
     }

@@ -60,7 +60,7 @@ fn assert_every_rescue_refuses(state: &Path, key: &[u8]) {
         let damage = |table: &Path| offset.map_or_else(|| remove(table), |at| flip(table, at));
         let (_, rescued) = rescue(state, damage);
         let policy = begin_cluster(rescued.path(), 9000).policy();
-        assert!(policy.missing_spans().iter().any(|it| it.contains(key)), "{offset:?}");
+        assert!(policy.quarantine().spans().any(|it| it.contains(key)), "{offset:?}");
     }
 }
 

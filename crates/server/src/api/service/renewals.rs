@@ -101,7 +101,7 @@ async fn send_by_principal(backend: &Backend, batch: Vec<Renewal>) {
     join_all(groups.into_iter().map(|(principal, group)| send_as(backend, principal, group))).await;
 }
 
-/// A request that is denied is split, so that a renewal fails only for its own lease and principal.
+/// A request that is denied, or names a lease in doubt, is split, so that a renewal fails only for its own lease and principal.
 fn send_as(backend: &Backend, principal: Principal, mut batch: Vec<Renewal>) -> BoxFuture<'_, ()> {
     Box::pin(async move {
         let (ids, requester) = (
@@ -120,7 +120,7 @@ fn send_as(backend: &Backend, principal: Principal, mut batch: Vec<Renewal>) -> 
             {
                 send_by_principal(backend, batch).await;
             }
-            Err(Failure::Refused(Refusal::PermissionDenied))
+            Err(Failure::Refused(Refusal::PermissionDenied | Refusal::LeaseInDoubt))
                 if batch.iter().any(|it| it.0 != batch[0].0) =>
             {
                 let halves = [batch.split_off(batch.len() / 2), batch];

@@ -12,11 +12,12 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use bytes::Bytes;
+use prost::Message;
 use tidemark_formats::ClusterVersion;
 use tidemark_kv::auth::locked_row;
 use tidemark_kv::lease::{Age, Repair};
 use tidemark_kv::{
-    Content, Meta, MissingSpans, Progress, Row, Table, ValueId, Write, attachment_key, writes_of,
+    Content, Meta, Quarantine, Progress, Row, Table, ValueId, Write, attachment_key, writes_of,
 };
 use tidemark_log::{Entry, Index};
 
@@ -108,6 +109,9 @@ impl Rewrite<'_> {
             self.batch.first_lost(first_lost);
             self.batch.gaps(&state.all_gaps());
         }
+        if !state.ended_leases.is_empty() {
+            self.batch.record(layout::ENDED_LEASES_KEY, &state.ended_leases.encode_to_vec());
+        }
         if !state.renumbering.is_empty() {
             self.batch.record(layout::RENUMBERING_KEY, &state.renumbering.encode());
         }
@@ -117,8 +121,9 @@ impl Rewrite<'_> {
     /// Copies every record that there is no reason to drop, whatever its kind.
     fn copy_records(&mut self) -> Result<(), StoreError> {
         // The backfill starts again, since a gap may have brought back rows that it had passed.
-        const WRITTEN_ANEW: [&[u8]; 5] = [
+        const WRITTEN_ANEW: [&[u8]; 6] = [
             layout::BACKFILL_KEY,
+            layout::ENDED_LEASES_KEY,
             layout::FIRST_LOST_KEY,
             layout::GAPS_KEY,
             layout::RENUMBERING_KEY,
@@ -143,7 +148,7 @@ impl Rewrite<'_> {
 
     fn keeps(&self, table: Table, key: &[u8]) -> bool {
         match table {
-            Table::Auth => !self.loses_users || (table, key) == MissingSpans::ROW,
+            Table::Auth => !self.loses_users || (table, key) == Quarantine::ROW,
             Table::Attachments => !self.state.may_lack_rows,
             _ => true,
         }

@@ -7,9 +7,9 @@
 //! A compaction carries a mark into a table with other rows. But all records of one flush share a sequence number,
 //! and the MANIFEST has each table's lowest and highest. A mark counts only if those are equal, and not reset to 0.
 
-use tidemark_kv::{MissingSpans, Table};
+use tidemark_kv::{Quarantine, Table};
 
-use super::layout::{GAPS_KEY, Gap, OTHER_ROW, ROW, split_row_key};
+use super::layout::{ENDED_LEASES_KEY, GAPS_KEY, Gap, OTHER_ROW, ROW, split_row_key};
 
 const MARK: u8 = b'~';
 
@@ -26,9 +26,9 @@ impl Contents {
     /// Those of a table that has only the record with this key.
     pub fn of_record(key: &[u8]) -> Self {
         match split_row_key(key) {
-            Some((Table::Keys | Table::Clears, _) | MissingSpans::ROW) => Self::Anything,
+            Some((Table::Keys | Table::Clears, _) | Quarantine::ROW) => Self::Anything,
             Some(_) => Self::OtherRows,
-            None if key == GAPS_KEY => Self::Anything,
+            None if key == GAPS_KEY || key == ENDED_LEASES_KEY => Self::Anything,
             None => Self::NoRows,
         }
     }

@@ -15,6 +15,7 @@
 //! 'r'                (first last by)*    after a recovery: the revisions that are shown higher
 //! 's'                index               in a seed only: the first revision that may be lost
 //! 'u'                (len first len last)*   in a seed only: the keys among which a rescue could not read
+//! 'u' 'e'            a quarantine        in a seed only: the leases and keys whose ends may not have committed
 //! 'z'                'k' key | 'l'       where the backfill of hashes goes on, or that it has finished
 //! '{' index ...      creations and deletions     a page of a list that serves [counts](super::counts)
 //! '|'                buckets             the counts of the keys
@@ -36,7 +37,7 @@ use bytes::{Buf, Bytes};
 use prost::encoding::encode_varint;
 use tidemark_formats::{ClusterVersion, STATE, made_up};
 use tidemark_kv::{
-    Clear, Content, Membership, Meta, MissingSpans, Opening, Progress, Row, Table, ValueId, Write,
+    Clear, Content, Membership, Meta, Quarantine, Opening, Progress, Row, Table, ValueId, Write,
 };
 use tidemark_log::{Index, Position, Term};
 
@@ -58,6 +59,7 @@ pub(crate) const FLOOR_KEY: &[u8] = b"q";
 pub(crate) const RENUMBERING_KEY: &[u8] = b"r";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 pub(crate) const GAPS_KEY: &[u8] = b"u";
+pub(crate) const ENDED_LEASES_KEY: &[u8] = b"ue";
 pub(crate) const BACKFILL_KEY: &[u8] = b"z";
 /// The records from here on serve counts. They follow from the rows, and a state without them loses only speed.
 pub(crate) const LIST: u8 = b'{';
@@ -136,17 +138,17 @@ pub(crate) fn clear_keys() -> std::ops::Range<Box<[u8]>> {
     key(Clear::NAMES.start)..key(Clear::NAMES.end)
 }
 
-/// The keys of the records that list missing spans: a cluster's, and a seed's.
-pub(crate) fn span_list_keys() -> [Box<[u8]>; 2] {
-    let (table, key) = MissingSpans::ROW;
-    [row_key(table, key).into(), GAPS_KEY.into()]
+/// The keys of the records that list missing spans: a cluster's, and the two of a seed.
+pub(crate) fn span_list_keys() -> [Box<[u8]>; 3] {
+    let (table, key) = Quarantine::ROW;
+    [row_key(table, key).into(), GAPS_KEY.into(), ENDED_LEASES_KEY.into()]
 }
 
 /// The keys of the *far-reaching* records, in order. Each decides what clients are shown of any number of rows.
-pub(crate) fn far_reaching_keys() -> [std::ops::Range<Box<[u8]>>; 5] {
+pub(crate) fn far_reaching_keys() -> [std::ops::Range<Box<[u8]>>; 6] {
     let only = |key: &[u8]| key.into()..[key, b"\0"].concat().into();
-    let [of_cluster, of_seed] = span_list_keys().map(|key| only(&key));
-    [only(RENUMBERING_KEY), only(FIRST_LOST_KEY), clear_keys(), of_cluster, of_seed]
+    let [of_cluster, gaps, ended] = span_list_keys().map(|key| only(&key));
+    [only(RENUMBERING_KEY), only(FIRST_LOST_KEY), clear_keys(), of_cluster, gaps, ended]
 }
 
 /// Whether `gap` may hold the record with this `key`.
@@ -344,6 +346,7 @@ impl Batch {
     pub fn end_seed(&mut self) {
         self.changes.delete(FIRST_LOST_KEY);
         self.changes.delete(GAPS_KEY);
+        self.changes.delete(ENDED_LEASES_KEY);
     }
 
     fn membership(&mut self, index: Index, payload: &[u8]) {

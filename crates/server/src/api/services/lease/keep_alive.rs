@@ -1,7 +1,7 @@
 //! One `LeaseKeepAlive` stream. Its renewals are answered in their order, each once it has committed.
 //!
-//! A failed renewal ends the stream, which is the only way to report it. But a denial does not end a stream that also
-//! renews other leases. etcd's Go client renews all its leases on one, and would meet the same denial on the next.
+//! A failed renewal ends the stream, which is the only way to report it. But a denial, or a lease in doubt, does not end a
+//! stream that also renews other leases. etcd's Go client renews all its leases on one, and would meet the same refusal on the next.
 
 use std::sync::Arc;
 
@@ -76,7 +76,7 @@ async fn renew_all(
                 for (id, renewed, _charge) in std::iter::once(first).chain(others) {
                     let (ttl, revision) = match renewed {
                         Ok(renewed) => renewed,
-                        Err(why @ Failure::Refused(Refusal::PermissionDenied)) if is_shared => {
+                        Err(why @ Failure::Refused(Refusal::PermissionDenied | Refusal::LeaseInDoubt)) if is_shared => {
                             audit::note_failure(requester, format_args!("LeaseKeepAlive {id:x}"), &why);
                             denial = Err(why);
                             continue;

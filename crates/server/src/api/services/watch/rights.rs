@@ -62,7 +62,7 @@ impl Rights {
     /// A refusal that etcd lacks must end the stream, unless its client notices a refused watcher: see `Hub::create`.
     /// Go's does, and would not resume the stream's other watchers.
     pub fn refusal_ends_stream(&self, why: &Failure) -> bool {
-        *why == Refusal::RowsMissing.into()
+        matches!(why, Failure::Refused(Refusal::RowsMissing | Refusal::UsersInDoubt))
             && !matches!(self.signs.library, Library::Go | Library::BareGo)
     }
 
@@ -94,6 +94,6 @@ impl Rights {
         if !holder.may(Use::Read, span) {
             return Err(Refusal::PermissionDenied);
         }
-        if policy.missing_spans().overlap(span) { Err(Refusal::RowsMissing) } else { Ok(()) }
+        if policy.quarantine().overlaps(span) { Err(Refusal::RowsMissing) } else { Ok(()) }
     }
 }
