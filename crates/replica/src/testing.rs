@@ -85,7 +85,7 @@ pub fn context(mode: Mode, voters: u64) -> Context {
     identity.has_joined = true;
     identity.opens = 2;
     identity.membership = Membership {
-        cluster: Some(ClusterConfig { cluster_id: 1, mode, window: ACK_WINDOW }),
+        cluster: Some(ClusterConfig { cluster_id: 1, mode, window: ACK_WINDOW, epoch: 0 }),
         position: at(1, 1),
         members: (0..voters).map(voter).collect(),
         ..Membership::default()

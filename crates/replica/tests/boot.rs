@@ -50,7 +50,7 @@ fn empty() -> Found {
 fn member(mode: Mode, change: impl FnOnce(&mut Identity)) -> Found {
     let mut identity = Identity::blank("n0".into(), ID, true);
     (identity.has_joined, identity.opens) = (true, 3);
-    identity.membership.cluster = Some(ClusterConfig { cluster_id: 1, mode, window: 8 });
+    identity.membership.cluster = Some(ClusterConfig { cluster_id: 1, mode, window: 8, epoch: 0 });
     change(&mut identity);
     let mut found = empty();
     found.meta = Meta { term: Term(5), vote: VOTE, host: identity.encode() };
@@ -158,7 +158,7 @@ fn a_wrong_history_is_wiped_and_a_foreign_state_discarded() {
     let wrong = member(Mode::Strict, |identity| identity.rejoin = Some(Rejoin::Wipe));
     assert!(matches!(boot(&config, &wrong, StateFound::default()), Ok(Boot::Wipe)));
 
-    let cluster = Some(ClusterConfig { cluster_id: 2, mode: Mode::Strict, window: 8 });
+    let cluster = Some(ClusterConfig { cluster_id: 2, mode: Mode::Strict, window: 8, epoch: 0 });
     let membership = Some(Membership { cluster, ..Membership::default() }.encode());
     let foreign = StateFound { applied: at(1, 2), membership, opening: None };
     assert!(matches!(
@@ -201,7 +201,7 @@ fn a_command_line_that_contradicts_the_disk_is_refused() {
 fn a_seed_that_has_created_a_cluster_moves_its_state_on_and_is_a_seed_again_without_it() {
     let found = member(Mode::Strict, |identity| {
         identity.seed = Seed::of_state(&identity.membership, at(4, 20));
-        let lineage = Lineage { root: 1, first_index: Index(100), seed_last: at(4, 20) };
+        let lineage = Lineage { root: 1, first_index: Index(100), seed_last: at(4, 20), epoch: 0 };
         identity.membership.seeded = Some(lineage);
         identity.membership.position = at(100, 100);
     });

@@ -241,7 +241,7 @@ fn membership(cluster_id: u64) -> Membership {
     let name = |id| format!("n{id}").parse().unwrap();
     let voter = |id| Member::voter(DiskId(id), name(id), format!("n{id}:1"));
     Membership {
-        cluster: Some(ClusterConfig { cluster_id, mode: Mode::Strict, window: WINDOW_DEFAULT }),
+        cluster: Some(ClusterConfig { cluster_id, mode: Mode::Strict, window: WINDOW_DEFAULT, epoch: 0 }),
         members: (1..=3).map(voter).collect(),
         ..Membership::default()
     }
@@ -379,7 +379,7 @@ fn a_seed_whose_first_boot_in_its_new_cluster_is_interrupted_keeps_its_state() {
     machine.recovery().preview(|_| {}).unwrap().accept_loss(Consent::default()).unwrap();
     let (found, position) = (machine.examine(), Position { term: Term(900), index: Index(900) });
     let mut identity = Identity::decode(&found.meta.host).unwrap();
-    let seeded = Some(Lineage { root: CLUSTER_ID, first_index: position.index, seed_last: LAST });
+    let seeded = Some(Lineage { root: CLUSTER_ID, first_index: position.index, seed_last: LAST, epoch: 0 });
     identity.membership = Membership { position, seeded, ..membership(CLUSTER_ID + 1) };
     identity.membership.members[0].disk = identity.disk;
     let meta = Meta { host: identity.encode(), ..found.meta.clone() };

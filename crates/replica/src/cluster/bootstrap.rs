@@ -22,7 +22,7 @@ use crate::ids::Name;
 use crate::node::context::Context;
 use crate::protocol::status::{BootstrapOffer, Claim, InitRequest, InitToken};
 use crate::saved::membership::{ClusterConfig, Member, Membership, Role};
-use crate::saved::seed::Seed;
+use crate::saved::seed::{Seed, first_epoch};
 use crate::serving::catch_up::StateTracker;
 
 /// How long the answers to one roll call are trusted.
@@ -328,18 +328,24 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
     };
     let (cluster_id, mode, window) =
         (request.token.cluster_id(cx.disk()), cx.mode(), cx.config.window);
+    let version = seed.map_or_else(|| newest_common_version(cx), |seed| seed.version);
+    let times = || clocks(cx).map(|(micros, _)| micros);
+    let latest = times().fold(request.unused_index.0, u64::max);
+    let epoch = match seed {
+        Some(seed) => seed.epoch_at(latest),
+        None if version >= ClusterVersion::THIRD => first_epoch(times().fold(latest, u64::min)),
+        None => 0,
+    };
     let mut first = Membership {
-        cluster: Some(ClusterConfig { cluster_id, mode, window }),
-        version: seed.map_or_else(|| newest_common_version(cx), |seed| seed.version),
+        cluster: Some(ClusterConfig { cluster_id, mode, window, epoch }),
+        version,
         members: cx.config.initial_cluster.iter().filter_map(seat).collect(),
         ..Membership::default()
     };
     if let Some(seed) = seed {
         let seats = first.members.len();
-        let latest =
-            clocks(cx).map(|(micros, _)| Index(micros)).fold(request.unused_index, Index::max);
-        first.position = seed.first_position(latest, cx.raft.term());
-        first.seeded = Some(seed.lineage(first.position.index));
+        first.position = seed.first_position(Index(latest.saturating_sub(epoch)), cx.raft.term());
+        first.seeded = Some(seed.lineage(first.position.index, epoch));
         first.losses = seed.losses(first.position.index);
         first.former_names.clone_from(&seed.names);
         first.voters_min = if seats > 1 { seats / 2 + 1 } else { 0 };

@@ -12,10 +12,23 @@ use tidemark_mutant::mutant;
 
 use crate::ids::Name;
 use crate::saved::loss::{Loss, Losses};
-use crate::saved::membership::{Lineage, Membership};
+use crate::saved::membership::{Lineage, Membership, is_zero};
 
 /// How far the revisions jump if the clock is too far behind to supply a first index.
 const JUMP_WITHOUT_CLOCK: u64 = 1 << 32;
+
+/// A lineage's epoch lies so many microseconds, or 11.6 days, before its first cluster was created. So its successors
+/// begin far beyond that cluster's revisions even if the clock was days ahead at the creation.
+const HEAD_START: u64 = 1_000_000_000_000;
+
+/// The [epoch](crate::ClusterConfig::epoch) of a cluster that begins empty at the time `now`.
+///
+/// Lua writes numbers with 14 digits, so its clients can send no higher revision back. Counted from 1970, a
+/// successor's would have 16. The seed's last write cannot serve as the epoch: a later successor, from an older
+/// backup, might then begin lower than an earlier one.
+pub(crate) fn first_epoch(now: u64) -> u64 {
+    now.saturating_sub(HEAD_START)
+}
 
 /// What a seed knows about the state that it holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +49,9 @@ pub struct Seed {
     /// The names of that cluster's members, past and present. They are not sent to other nodes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) names: Vec<Name>,
+    /// The [epoch](crate::ClusterConfig::epoch) of that cluster. It is not sent either.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(crate) epoch: u64,
     /// A hash of the missing spans with which a recovery made it. It is not sent either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spans_digest: Option<u64>,
@@ -53,8 +69,19 @@ impl Seed {
             earlier_losses: membership.losses.clone(),
             version: membership.version,
             names: membership.names_for_successor(),
+            epoch: membership.cluster?.epoch,
             spans_digest: None,
         })
+    }
+
+    /// The epoch of a cluster that is made from it at the time `now`.
+    ///
+    /// A first cluster is created under a clock that is a year ahead. For that year, its successors could not be put
+    /// in order, and would then begin among its own revisions. So they count from 1970.
+    pub(crate) fn epoch_at(&self, now: u64) -> u64 {
+        let is_of_first_cluster = self.cluster_id == self.root;
+        let is_too_early = now.saturating_sub(self.epoch) < HEAD_START / 2;
+        if is_of_first_cluster && is_too_early { 0 } else { self.epoch }
     }
 
     /// Where the new cluster's log begins. Its revisions jump there, so that no revision which a
@@ -62,7 +89,7 @@ impl Seed {
     ///
     /// The state shows the seed's writes that may never have committed at revisions just before this one.
     ///
-    /// `unused_index` is the time of day in microseconds. No cluster takes a write every
+    /// `unused_index` is the microseconds since its epoch. No cluster takes a write every
     /// microsecond, so neither the old cluster nor any other that was made from it has got so far.
     pub(crate) fn first_position(&self, unused_index: Index, term: Term) -> Position {
         mutant!(NoRevisionJump => return Position { term: Term(unused_index.0), index: self.last.index + 1 });
@@ -71,9 +98,9 @@ impl Seed {
         Position { term: Term(index.0.max(term.max(self.last.term).0 + 1)), index }
     }
 
-    /// The lineage of a cluster that is made from this seed, and begins at `first_index`.
-    pub(crate) fn lineage(&self, first_index: Index) -> Lineage {
-        Lineage { root: self.root, first_index, seed_last: self.last }
+    /// The lineage of a cluster that is made from this seed, and begins at `first_index` of `epoch`.
+    pub(crate) fn lineage(&self, first_index: Index, epoch: u64) -> Lineage {
+        Lineage { root: self.root, first_index, seed_last: self.last, epoch }
     }
 
     /// Every loss that such a cluster reports.
@@ -172,6 +199,39 @@ mod tests {
     fn a_disk_without_data_makes_no_seed() {
         assert_eq!(seed_of(&blank_context(3).identity, 10, 7), None);
         assert_eq!(seed_of(&context(Mode::Strict, 3).identity, 0, 0), None);
+    }
+
+    const DAY: u64 = 86_400_000_000;
+    const CREATED: u64 = 21_000 * DAY;
+
+    /// The lineage of the cluster that is made at the time `now`.
+    fn successor(seed: &Seed, now: u64) -> Lineage {
+        let epoch = seed.epoch_at(now);
+        seed.lineage(seed.first_position(Index(now - epoch), Term(3)).index, epoch)
+    }
+
+    fn seed_with(epoch: u64) -> Seed {
+        Seed { epoch, ..seed_of(&context(Mode::Strict, 3).identity, 10, 7).unwrap() }
+    }
+
+    #[test]
+    fn successors_have_14_digits_for_three_years_and_a_later_one_begins_higher() {
+        let seed = seed_with(first_epoch(CREATED));
+        let [first, last] = [0, 3 * 365].map(|days| successor(&seed, CREATED + days * DAY));
+        assert!(HEAD_START <= first.first_index.0 && first.first_index < last.first_index);
+        assert!(last.first_index.0 < 10_u64.pow(14));
+        assert!(last.succeeds(first) && !first.succeeds(last));
+        assert_eq!(successor(&seed_with(0), CREATED).first_index, Index(CREATED));
+    }
+
+    #[test]
+    fn the_later_successor_prevails_although_its_epoch_is_another() {
+        let early = seed_with(first_epoch(CREATED + 100 * DAY));
+        let rootless = Seed { root: Lineage::UNKNOWN_ROOT, ..seed_with(0) };
+        let in_order = [(&early, 1), (&early, 2), (&rootless, 150), (&early, 200), (&rootless, 300)]
+            .map(|(seed, days)| successor(seed, CREATED + days * DAY));
+        assert!(in_order.windows(2).all(|it| it[1].succeeds(it[0]) && !it[0].succeeds(it[1])));
+        assert!(in_order.iter().all(|it| it.first_index.0 >= HEAD_START / 2));
     }
 
     #[test]

@@ -10,9 +10,9 @@ use crate::{DiskId, Losses, Name};
 wire_struct! {
     /// A [membership](crate::Membership) on the wire.
     pub Membership carries crate::Membership {
-        cluster: Option<ClusterConfig>,
+        cluster: Dated<ClusterConfig>,
         position: Position,
-        seeded: Option<Lineage>,
+        seeded: Dated<Lineage>,
         losses: Losses,
         voters_min: usize,
         members: Vec<Member>,
@@ -23,11 +23,43 @@ wire_struct! {
     }
 }
 
-wire_struct!(ClusterConfig carries crate::ClusterConfig { cluster_id: u64, mode: Mode, window: u64 });
+wire_struct!(ClusterConfig carries crate::ClusterConfig { cluster_id: u64, mode: Mode, window: u64 } without epoch);
 
 wire_enum!(pub(super) Mode carries tidemark_log::Mode { Strict, Relaxed });
 
-wire_struct!(Lineage carries crate::Lineage { root: u64, first_index: Index, seed_last: Position });
+wire_struct!(Lineage carries crate::Lineage { root: u64, first_index: Index, seed_last: Position } without epoch);
+
+/// An optional value with an epoch. Without one, which it has only from cluster version 12, it travels as an `Option`.
+#[derive(Serialize, Deserialize)]
+enum Dated<T> {
+    None,
+    Some(T),
+    Since(T, u64),
+}
+
+macro_rules! carry_with_epoch {
+    ($($name:ident),*) => {$(
+        impl Carries<Option<crate::$name>> for Dated<$name> {
+            fn pack(value: &Option<crate::$name>) -> Self {
+                match value {
+                    None => Self::None,
+                    Some(it) if it.epoch == 0 => Self::Some($name::pack(it)),
+                    Some(it) => Self::Since($name::pack(it), it.epoch),
+                }
+            }
+
+            fn unpack(self) -> Option<crate::$name> {
+                match self {
+                    Self::None => None,
+                    Self::Some(it) => Some(it.unpack()),
+                    Self::Since(it, epoch) => Some(crate::$name { epoch, ..it.unpack() }),
+                }
+            }
+        }
+    )*};
+}
+
+carry_with_epoch!(ClusterConfig, Lineage);
 
 wire_struct!(Member carries crate::Member {
     disk: DiskId,

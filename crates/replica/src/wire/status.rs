@@ -83,7 +83,7 @@ wire_struct!(Seed carries crate::Seed {
     root: u64,
     earlier_losses: Losses,
     version: ClusterVersion,
-} without names, spans_digest);
+} without names, epoch, spans_digest);
 
 wire_struct!(InitRequest carries crate::InitRequest {
     token: InitToken,

@@ -105,7 +105,7 @@ mod tests {
     fn membership(mode: Mode, voters: u64, index: u64) -> Membership {
         let voter = |id| Member::voter(DiskId(id), format!("n{id}").parse().unwrap(), "n:1".into());
         Membership {
-            cluster: Some(ClusterConfig { cluster_id: 7, mode, window: WINDOW_DEFAULT }),
+            cluster: Some(ClusterConfig { cluster_id: 7, mode, window: WINDOW_DEFAULT, epoch: 0 }),
             members: (1..=voters).map(voter).collect(),
             position: at(index),
             ..Membership::default()

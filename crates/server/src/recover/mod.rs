@@ -678,6 +678,7 @@ mod tests {
                 cluster_id: 7,
                 mode: Mode::Strict,
                 window: WINDOW_DEFAULT,
+                epoch: 0,
             }),
             members: vec![Member::voter(DiskId(1), "n1".parse().unwrap(), "n1:1".into())],
             ..Membership::default()

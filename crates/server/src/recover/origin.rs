@@ -54,7 +54,7 @@ impl OwnCluster {
         let seed = identity.seed.as_ref();
         let ids = [identity.membership.cluster_id(), seed.map(|seed| seed.cluster_id)];
         let first_index = Index(u64::MAX);
-        let of_seed = seed.map(|it| Lineage { root: it.root, first_index, seed_last: it.last });
+        let of_seed = seed.map(|it| Lineage { root: it.root, first_index, seed_last: it.last, epoch: 0 });
         Self {
             ids: ids.into_iter().flatten().collect(),
             seeded: identity.membership.seeded.or(of_seed),
@@ -113,7 +113,7 @@ impl OwnCluster {
     /// A is restored as B for a rehearsal, and goes on selling. Its state has B's root, but no state of B
     /// ends between the seed's last entry and B's first.
     fn may_descend_from(&self, claim: &Claim, applied: Index) -> bool {
-        self.seeded.is_some_and(|Lineage { root, first_index, seed_last }| {
+        self.seeded.is_some_and(|Lineage { root, first_index, seed_last, .. }| {
             are_related(root, claim.root)
                 && claim.index <= seed_last.index
                 && (applied <= seed_last.index || first_index <= applied)
@@ -153,7 +153,7 @@ mod tests {
         let (first, own, sibling) = (claim(1, 1, 1), claim(1000, 2, 1), claim(2000, 3, 1));
         let stranger = claim(1, 9, 9);
         let seed_last = Position { term: Term(1), index: Index(50) };
-        let seeded = Some(Lineage { root: 1, first_index: Index(1000), seed_last });
+        let seeded = Some(Lineage { root: 1, first_index: Index(1000), seed_last, epoch: 0 });
         let cluster = OwnCluster { ids: vec![2], seeded, ..OwnCluster::default() };
         for (row, (claims, applied, has_gap, expected)) in [
             (&[first, own][..], 1010, true, Own),

@@ -555,9 +555,8 @@ fn membership_of(state: &ReadableState) -> Result<Option<Membership>, StoreError
 /// What stands in for a membership that was in a bad block.
 pub(super) fn unknown_membership() -> Membership {
     let (cluster_id, mode) = (fastrand::u64(1..), Mode::Strict);
-    let cluster = Some(ClusterConfig { cluster_id, mode, window: WINDOW_DEFAULT });
-    let (first_index, seed_last) = Default::default();
-    let seeded = Some(Lineage { root: Lineage::UNKNOWN_ROOT, first_index, seed_last });
+    let cluster = Some(ClusterConfig { cluster_id, mode, window: WINDOW_DEFAULT, epoch: 0 });
+    let seeded = Some(Lineage { root: Lineage::UNKNOWN_ROOT, ..Lineage::default() });
     Membership { cluster, seeded, ..Membership::default() }
 }
 

@@ -27,17 +27,29 @@ pub struct ClusterConfig {
     pub mode: Mode,
     /// The *ack window*: in relaxed mode, how many entries a node may acknowledge past its durable log.
     pub window: u64,
+    /// The time, in microseconds since 1970, from which its successors count their first indexes. It is zero in
+    /// a lineage from before cluster version 12.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub epoch: u64,
 }
 
 /// Where a cluster stands among those that were made from each other's [seeds](crate::Seed).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     /// The id of the first of those clusters, which began empty.
     pub root: u64,
-    /// The index at which this cluster began. It is higher for a cluster that began later.
+    /// The index at which this cluster began. It is higher for a cluster that began later in the same epoch.
     pub first_index: Index,
     /// The last entry of the seed that it began with.
     pub seed_last: Position,
+    /// The [time](ClusterConfig::epoch) from which `first_index` was counted.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub epoch: u64,
+}
+
+#[expect(clippy::trivially_copy_pass_by_ref, reason = "serde passes a reference")]
+pub(crate) fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 impl Lineage {
@@ -52,7 +64,12 @@ impl Lineage {
     pub(crate) fn succeeds(self, other: Self) -> bool {
         let is_related =
             self.root == other.root || [self.root, other.root].contains(&Self::UNKNOWN_ROOT);
-        is_related && self.first_index > other.first_index
+        is_related && self.began_at() > other.began_at()
+    }
+
+    /// A seed that has lost its root has lost its epoch too, so first indexes alone cannot be compared.
+    fn began_at(self) -> u64 {
+        self.epoch.saturating_add(self.first_index.0)
     }
 }
 
@@ -256,8 +273,7 @@ impl Membership {
 
     /// The cluster's lineage, if there is a cluster.
     pub fn lineage(&self) -> Option<Lineage> {
-        let (first_index, seed_last) = Default::default();
-        self.seeded.or(self.cluster_id().map(|root| Lineage { root, first_index, seed_last }))
+        self.seeded.or(self.cluster_id().map(|root| Lineage { root, ..Lineage::default() }))
     }
 
     /// Whether there is a cluster, and both are of it.
