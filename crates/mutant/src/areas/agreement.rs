@@ -13,6 +13,8 @@ macro_rules! agreement {
             IgnoreMarksAbove,
             /// In relaxed mode, a term's first entry or a membership is acknowledged before its fsync.
             NoSyncBarrier,
+            /// In relaxed mode, a change of users is acknowledged before its fsync.
+            AckUnsyncedRights,
             /// A leader that was elected with votes in doubt appends no void entries.
             NoVoidEntries,
             /// Messages are sent before the term and vote in them are durable.

@@ -260,17 +260,25 @@ fn add_barriers(cx: &mut Context, mut previous_term: Option<Term>, entries: &[En
     has_barrier
 }
 
-/// Even in relaxed mode, two kinds of entry are acknowledged only when they are durable.
+/// Even in relaxed mode, three kinds of entry are acknowledged only when they are durable.
 ///
 /// One is the first entry of a term. If a majority lost it in a power cut, a log of an older term
 /// could win, and the void entries of that winner might not cover the indexes that were lost.
 ///
-/// The other is a membership, and whatever follows it until this node has adopted it. Those entries
+/// Another is a membership, and whatever follows it until this node has adopted it. Those entries
 /// may commit with a new voter, whom this node would not know to ask after it had lost power.
+///
+/// The third is a change of users. A power cut would otherwise give back a right whose revocation was acknowledged.
 fn must_be_durable_before_ack(cx: &Context, previous_term: Option<Term>, entry: &Entry) -> bool {
     mutant!(NoSyncBarrier => return false);
     previous_term != Some(entry.term)
         || cx.identity.pending.iter().any(|pending| pending.position.index <= entry.index)
+        || changes_rights(entry)
+}
+
+fn changes_rights(entry: &Entry) -> bool {
+    mutant!(AckUnsyncedRights => return false);
+    tidemark_kv::changes_policy(entry)
 }
 
 #[cfg(test)]

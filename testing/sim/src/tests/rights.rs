@@ -1,11 +1,21 @@
 //! Nothing succeeds without the right to it, while the operator changes rights and nodes fail.
 
+use std::sync::Arc;
+
+use tidemark_core::Operation;
+use tidemark_kv::auth::Principal;
+use tidemark_kv::users::{Action, Change};
+use tidemark_kv::{Command, Request};
 use tidemark_mutant::Mutant;
 
+use super::doubt::{catches, lazy};
 use super::seeds::threads;
-use crate::plan::SEEDS_WITH_USERS;
+use crate::checks::rights::user;
+use crate::faults::Stop;
+use crate::plan::{Plan, SEEDS_WITH_USERS};
 use crate::soak::Soak;
-use crate::violation::Promise;
+use crate::violation::{Checked, Promise, require};
+use crate::world::World;
 
 /// Runs seeds with users until one breaks a promise, and returns that.
 fn first_broken(seeds: u64, mutant: Option<Mutant>) -> Option<(u64, Promise)> {
@@ -21,4 +31,30 @@ fn random_runs_with_users_keep_every_promise() {
 
 pub(super) fn model_notices(mutant: Mutant) -> bool {
     first_broken(3000, Some(mutant)).is_some_and(|(_, promise)| promise == Promise::Rights)
+}
+
+/// Every node loses power at the moment at which the change is acknowledged.
+fn change_before_a_power_cut(world: &mut World, machine: usize, action: Action) -> Checked {
+    let change = Request::Command(Command::ChangeUsers(Change::new(action, "eve", "")));
+    let call = world.call(machine, Operation::Kv(Arc::new(change.by(Principal::operator()))));
+    let answer = world.answer_to(call)?;
+    require!(answer.is_ok(), Liveness, "{action:?} failed: {answer:?}");
+    let term = world.history.last_committed().term;
+    world.restart(&[0, 1, 2], Stop::PowerLoss, &[])?;
+    world.until("a new leader commits", |it| it.history.last_committed().term > term)?;
+    let state = world.history.state_at(world.history.last_committed())?;
+    let exists = user(&state, "eve").is_some();
+    require!(exists == (action == Action::UserAdd), Rights, "a power cut has undone {action:?}");
+    world.catch_up()
+}
+
+#[test]
+pub(super) fn a_relaxed_power_cut_undoes_no_acknowledged_change_of_users() {
+    let plan = Plan { has_users: true, ..lazy(3) };
+    catches(Mutant::AckUnsyncedRights, Promise::Rights, &plan, |world| {
+        let [leader, ..] = world.leader_first::<3>();
+        change_before_a_power_cut(world, leader, Action::UserAdd)?;
+        let [_, follower, _] = world.leader_first();
+        change_before_a_power_cut(world, follower, Action::UserDelete)
+    });
 }

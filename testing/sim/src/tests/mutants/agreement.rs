@@ -10,6 +10,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreMarksAbove => doubt::a_relaxed_cluster_that_lost_synced_entries_waits_for_the_operator,
         Mutant::SilenceIsGone => doubt::a_relaxed_election_waits_for_the_silent_voter_that_kept_its_power,
         Mutant::NoSyncBarrier => doubt::a_leader_from_before_a_lost_term_cannot_give_its_indexes_to_other_writes,
+        Mutant::AckUnsyncedRights => crate::tests::rights::a_relaxed_power_cut_undoes_no_acknowledged_change_of_users,
         Mutant::TrustLeaderAlone | Mutant::ConfirmOldTerm => reads::the_follower_of_a_deposed_leader_serves_no_read,
         Mutant::LearnerConfirms => reads::a_learner_and_a_deposed_leader_are_no_majority_of_three,
         Mutant::ConfirmWithOldMembership => reads::a_follower_that_missed_two_new_voters_does_not_count_a_majority_of_three,
