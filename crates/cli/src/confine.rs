@@ -2,6 +2,7 @@
 //!
 //! That user can replace any name there by a link, at any moment. No check of a path can prevent that, and RocksDB opens
 //! its files by their paths. So Landlock is told the directories themselves, and refuses a write wherever else a link leads.
+//! Without Landlock, the command refuses to run.
 
 use std::fs;
 use std::io;
@@ -10,14 +11,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use landlock::{
     ABI, AccessFs, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr,
 };
 use rustix::fs::{CWD, FileType, Mode, OFlags, fstat, openat, readlinkat};
 use tempfile::TempDir;
 use tidemark_server::config::is_default_runtime_dir;
-use tidemark_task::errln;
 
 const NESTED_LINKS_MAX: usize = 40;
 
@@ -26,21 +26,23 @@ const NESTED_LINKS_MAX: usize = 40;
 /// It must be called before any thread is started, since it changes only the calling one.
 pub fn root_to_node(data_dir: &Path, runtime_dir: &Path) -> anyhow::Result<Option<TempDir>> {
     let written = [data_dir.to_owned(), data_dir.join("log"), data_dir.join("state")];
-    let is_a_users = |path: &Path| fs::metadata(path).is_ok_and(|it| it.uid() != 0);
-    if !rustix::process::geteuid().is_root()
-        || !written.iter().flat_map(|it| it.ancestors()).any(is_a_users)
-    {
+    let mut paths = written.iter().flat_map(|it| it.ancestors());
+    let of_user = paths.find_map(|path| Some((path, fs::metadata(path).ok()?.uid())).filter(|it| it.1 != 0));
+    let Some((users_dir, owner)) = of_user.filter(|_| rustix::process::geteuid().is_root()) else {
         return Ok(None);
-    }
+    };
     // The first version forbids every move between directories.
     let writes = AccessFs::from_write(ABI::V2);
     let required = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
     let Ok(required) = required.handle_access(writes) else {
-        errln!(
-            "WARNING: this kernel lacks Landlock, so the user who controls {} could redirect this command's writes.",
+        bail!(
+            "nothing has been changed: user {owner} owns {}, and could redirect root's writes there, since this \
+             kernel lacks the Landlock of Linux 5.19. Either give the node's files to that user with `chown -R \
+             {owner} {}`, and run both this command and the node as that user. Or make root the owner of every \
+             directory on that path",
+            users_dir.display(),
             data_dir.display()
         );
-        return Ok(None);
     };
     let writes = writes | AccessFs::Truncate;
     let mut rules =

@@ -10,6 +10,7 @@ use tokio::net::unix::pipe;
 
 use crate::backup::back_up;
 use crate::cluster::Cluster;
+use crate::files::contents;
 use crate::program::{TIDEMARK, assert_says, command, eventually, note_not_run, run, within_limit};
 
 const NOBODY: u32 = 65534;
@@ -142,6 +143,10 @@ fn plan_in_a_users_folder() -> Option<Cluster> {
         note_not_run("a node of root's in a user's folder: the tests do not run as root");
         return None;
     }
+    if !has_landlock() {
+        note_not_run("a node of root's in a user's folder: this kernel lacks Landlock");
+        return None;
+    }
     let cluster = Cluster::plan(1, "127.0.0.1", "");
     fs::create_dir(&cluster.nodes[0].data_dir).unwrap();
     chown(&cluster.nodes[0].data_dir, Some(NOBODY), Some(NOBODY)).unwrap();
@@ -212,11 +217,46 @@ async fn root_follows_no_link_that_a_user_plants_while_it_restores() {
         writer.write_all(&fs::read(&listing).unwrap()).await.unwrap();
     };
     let (said, ()) = tokio::join!(node.restore(&backup), plant);
-    if !has_landlock() {
-        return note_not_run("a link that is planted late: this kernel lacks Landlock");
-    }
     assert!(!target.exists(), "{said:?}");
     assert_says(&said.unwrap_err(), "Permission denied");
+}
+
+/// Runs `tidemark` as on a kernel without Landlock. Returns whether it succeeded, and its errors.
+fn without_landlock(arguments: &str) -> (bool, String) {
+    use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+    const LANDLOCK_CREATE_RULESET: i64 = 444;
+    let mut command = command(TIDEMARK, arguments);
+    let run = move || {
+        let unknown = SeccompAction::Errno(rustix::io::Errno::NOSYS.raw_os_error().cast_unsigned());
+        let (rules, arch) = ([(LANDLOCK_CREATE_RULESET, Vec::new())], std::env::consts::ARCH);
+        let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, unknown, arch.try_into().unwrap());
+        seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+        command.as_std_mut().output().unwrap()
+    };
+    // The filter binds only that thread and its children.
+    let output = std::thread::spawn(run).join().unwrap();
+    (output.status.success(), String::from_utf8_lossy(&output.stderr).into_owned())
+}
+
+#[tokio::test]
+async fn without_landlock_root_changes_nothing_in_a_users_folder_and_says_how_to_go_on() {
+    let Some(mut cluster) = plan_in_a_users_folder() else { return };
+    cluster.start_new("").await;
+    cluster.write(5, 1000).await;
+    let backup = cluster.dir.path().join("backup");
+    back_up(&cluster, &backup).await.unwrap();
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+
+    let (before, recover) = (contents(&node.data_dir), node.recover_command() + " --accept-loss");
+    for arguments in [&recover, &node.restore_arguments(&backup)] {
+        let (has_succeeded, said) = without_landlock(arguments);
+        assert!(!has_succeeded && contents(&node.data_dir) == before, "{said}");
+        assert_says(&said, &format!("chown -R {NOBODY} {}", node.data_dir.display()));
+    }
+    chown(&node.data_dir, Some(0), Some(0)).unwrap();
+    let (has_succeeded, said) = without_landlock(&recover);
+    assert!(has_succeeded, "{said}");
 }
 
 fn has_landlock() -> bool {
