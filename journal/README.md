@@ -184,6 +184,8 @@ the next number.
 | 287 | [A gate for openraft's network](decisions/287-a-gate-for-openrafts-network.md) | A rebooted member asks the others what it may have forgotten. |
 | 300 | [Under the adapters, a move raises the term](decisions/300-a-move-raises-the-term.md) | The original sees that term, and counts as rebooted. |
 | 325 | [A restarted openraft member takes part on probation](decisions/325-a-restarted-openraft-member-is-on-probation.md) | It needs no answer until it meets the term of a move. |
+| 370 | [A seed refuses what it cannot know](decisions/370-a-seed-refuses-what-it-cannot-know.md) | Keys, leases and users are in quarantine until the operator releases them. |
+| 371 | [A successor's revisions count from its lineage's creation](decisions/371-revisions-count-from-the-lineages-creation.md) | They keep to 14 digits for three years. |
 | 380 | [A node pings its client before it replaces a candidate's value](decisions/380-asking-the-client.md) | The answer follows any earlier cancellation. |
 | 381 | [etcd's proxy is known by a header that it omits](decisions/381-the-proxy-omits-a-header.md) | It cannot watch while users are on. |
 | 382 | [A password whose hash was ever stored needs a new salt](decisions/382-old-hashes-admit-nobody.md) | Old files and backups admit nobody. |

@@ -6,8 +6,8 @@
 
 **Cause** A recovery applies every entry that it can read, and restarts only the leases that are left.
 
-**Fix** None; it is open. The disk cannot tell whether that expiry committed. [Leaving it out](../decisions/265-a-recovery-reprieves-leases.md) was tried, and was worse. [A twin case](../decisions/286-a-recovery-keeps-every-expiry.md) shows that no rule can be right.
+**Fix** The lease and its keys are [in quarantine](../decisions/370-a-seed-refuses-what-it-cannot-know.md) until the operator releases them. The disk cannot tell whether that expiry committed. [Leaving it out](../decisions/265-a-recovery-reprieves-leases.md) was tried, and was worse. [A twin case](../decisions/286-a-recovery-keeps-every-expiry.md) shows that no answer can be right.
 
-**Test** `recovery-keeps-an-uncommitted-expiry`, an expected failure.
+**Test** `recovery-keeps-an-uncommitted-expiry`, and `a_lease_whose_end_may_not_have_committed_is_neither_held_nor_free`.
 
-**Cost** None.
+**Cost** A recovery just after a lease has ended needs `tidemark release-spans`.

@@ -24,7 +24,7 @@ The other rows of leases do no harm when they are older. An older clock is behin
 
 ## A lease that has left no trace
 
-No fix is possible: its id is one of 2^64, and is in no byte that can be read. The preview now says that leases may be gone. `a_lease_without_keys_outlasts_any_bad_block` is expected to fail.
+No fix is possible: its id is one of 2^64, and is in no byte that can be read. So the new cluster [calls no lease expired](../decisions/370-a-seed-refuses-what-it-cannot-know.md) until the operator releases it: see `no_bad_block_makes_a_lease_without_keys_pass_for_expired`.
 
 We then looked for another copy, on a real node with five leases and no keys. A search of its files found each id only in one table, and in the log. With those rows zeroed and the log whole, `recover` kept all five leases.
 So the loss also needs a log that has dropped the grant. Only a second copy of every lease, in a new format of the state, would outlast that, and a second bad block would take it too. The other members' disks are those copies.

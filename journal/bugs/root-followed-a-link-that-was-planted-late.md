@@ -11,6 +11,8 @@ Opening every file without following links would not have covered RocksDB. A mou
 
 **Test** `root_follows_no_link_that_a_user_plants_while_it_restores`, which failed before the fix.
 
-**Still open** on kernels without Landlock. The user can also still have root create an empty directory, and a node that root *serves* there is not confined.
+On a kernel without Landlock the command at first only warned. It now refuses: see `without_landlock_root_changes_nothing_in_a_users_folder_and_says_how_to_go_on`.
+
+**Still open** The user can still have root create an empty directory, and a node that root *serves* there is not confined.
 
 **Cost** One small library. Such a command refuses a path that leads through a user's link. A restore that fails early may leave an empty `DIR`.

@@ -1,5 +1,7 @@
 # 286. A recovery keeps every expiry that it can read
 
+Extended by [370](370-a-seed-refuses-what-it-cannot-know.md), which gives neither answer.
+
 **Problem.** [A recovery applies an expiry that never committed](../bugs/a-recovery-keeps-an-expiry-that-never-committed.md), and [leaving such expiries out](265-a-recovery-reprieves-leases.md) gave a lock two holders. Is there a narrower rule that is right?
 
 **There is none.** Two cases kill the leader at the same point: when only its log has the expiry. It never runs again before the recovery, so nothing that happens later can be on its disk.

@@ -27,7 +27,8 @@ const NESTED_LINKS_MAX: usize = 40;
 pub fn root_to_node(data_dir: &Path, runtime_dir: &Path) -> anyhow::Result<Option<TempDir>> {
     let written = [data_dir.to_owned(), data_dir.join("log"), data_dir.join("state")];
     let mut paths = written.iter().flat_map(|it| it.ancestors());
-    let of_user = paths.find_map(|path| Some((path, fs::metadata(path).ok()?.uid())).filter(|it| it.1 != 0));
+    let of_user =
+        paths.find_map(|path| Some((path, fs::metadata(path).ok()?.uid())).filter(|it| it.1 != 0));
     let Some((users_dir, owner)) = of_user.filter(|_| rustix::process::geteuid().is_root()) else {
         return Ok(None);
     };

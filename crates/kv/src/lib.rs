@@ -61,7 +61,7 @@ pub use entry::{kind, link};
 pub use evaluate::past::Past;
 pub use evaluate::{read, read_within};
 pub use ops::contender::contender_key;
-pub use ops::missing_spans::Quarantine;
+pub use ops::quarantine::Quarantine;
 pub use ops::range::NOT_COUNTED;
 pub use prefetch::{Prefetched, prefetch};
 pub use recent::{Patch, RecentRows};

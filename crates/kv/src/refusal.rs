@@ -258,7 +258,9 @@ impl Refusal {
             | Self::UpgradeUnfinished
             | Self::PolicyFull
             | Self::LeaseExists => FAILED_PRECONDITION,
-            Self::ValueLost | Self::RowsDiffer | Self::RowsMissing | Self::LeaseInDoubt => DATA_LOSS,
+            Self::ValueLost | Self::RowsDiffer | Self::RowsMissing | Self::LeaseInDoubt => {
+                DATA_LOSS
+            }
             Self::PermissionDenied | Self::NotAnOperator | Self::UsersInDoubt => PERMISSION_DENIED,
             Self::InvalidToken => UNAUTHENTICATED,
         }
@@ -282,7 +284,11 @@ impl Refusal {
     pub fn is_denial(self) -> bool {
         matches!(
             self,
-            Self::PermissionDenied | Self::NotAnOperator | Self::UserEmpty | Self::InvalidToken | Self::UsersInDoubt
+            Self::PermissionDenied
+                | Self::NotAnOperator
+                | Self::UserEmpty
+                | Self::InvalidToken
+                | Self::UsersInDoubt
         )
     }
 

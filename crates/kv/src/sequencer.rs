@@ -44,7 +44,7 @@ use crate::entry::Encoder;
 use crate::evaluate::{Evaluated, evaluate, evaluate_surveyed};
 use crate::prefetch::chunks::Chunks;
 use crate::prefetch::{Lists, Needs, Prepared, Rows, have_one_length};
-use crate::request::authorise::{Judged, SequencedPolicy, Verdict};
+use crate::request::authorise::{Judged, SequencedPolicy};
 use crate::request::request_ref::{RequestRef, recycled};
 use crate::rows::key_set::Footprint;
 use crate::sequencer::conflicts::Conflicts;

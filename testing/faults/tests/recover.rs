@@ -241,7 +241,12 @@ fn membership(cluster_id: u64) -> Membership {
     let name = |id| format!("n{id}").parse().unwrap();
     let voter = |id| Member::voter(DiskId(id), name(id), format!("n{id}:1"));
     Membership {
-        cluster: Some(ClusterConfig { cluster_id, mode: Mode::Strict, window: WINDOW_DEFAULT, epoch: 0 }),
+        cluster: Some(ClusterConfig {
+            cluster_id,
+            mode: Mode::Strict,
+            window: WINDOW_DEFAULT,
+            epoch: 0,
+        }),
         members: (1..=3).map(voter).collect(),
         ..Membership::default()
     }
@@ -379,7 +384,8 @@ fn a_seed_whose_first_boot_in_its_new_cluster_is_interrupted_keeps_its_state() {
     machine.recovery().preview(|_| {}).unwrap().accept_loss(Consent::default()).unwrap();
     let (found, position) = (machine.examine(), Position { term: Term(900), index: Index(900) });
     let mut identity = Identity::decode(&found.meta.host).unwrap();
-    let seeded = Some(Lineage { root: CLUSTER_ID, first_index: position.index, seed_last: LAST, epoch: 0 });
+    let seeded =
+        Some(Lineage { root: CLUSTER_ID, first_index: position.index, seed_last: LAST, epoch: 0 });
     identity.membership = Membership { position, seeded, ..membership(CLUSTER_ID + 1) };
     identity.membership.members[0].disk = identity.disk;
     let meta = Meta { host: identity.encode(), ..found.meta.clone() };
@@ -527,7 +533,7 @@ fn an_interrupted_restore_leaves_nothing_or_a_refusal_or_everything_and_can_be_r
     let disk = FaultDisk::new(1);
     disk.mount_volatile(Path::new("/run")).unwrap();
     let machine = Machine::with(disk);
-    let command = || restore(&backup, &machine.config(), |_| {}).unwrap();
+    let command = || drop(restore(&backup, &machine.config(), |_| {}).unwrap());
     let outcomes = machine.interrupt_everywhere(command, check);
     assert_eq!(outcomes, ["empty", "refuses", "as after"].into());
 

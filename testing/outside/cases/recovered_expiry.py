@@ -13,10 +13,19 @@ def renew(n):
         return Message(next(n.etcd.channel.stream_stream("/etcdserverpb.Lease/LeaseKeepAlive")(iter([encode((1, 7))]), timeout=5))).one(3)
 
 
+def is_in_doubt(n: Node, key: str) -> bool:
+    """Whether a read of the key, a claim on it and a renewal of lease 7 are all refused as `DATA_LOSS`."""
+    try:
+        next(n.etcd.channel.stream_stream("/etcdserverpb.Lease/LeaseKeepAlive")(iter([encode((1, 7))]), timeout=5))
+    except grpc.RpcError as error:
+        return all("DATA_LOSS" in str(it) for it in (error.code(), n.etcd.get(key), n.etcd.claim(key, "eve")))
+    return False
+
+
 @case("recovery-keeps-an-uncommitted-expiry")
 def uncommitted_expiry(rig):
     """Every node is killed when only the leader's log has the expiry of a lease. The other two come back, and acknowledge a renewal. Their disks are then lost, and the
-    cluster is recovered from the old leader's. The lease must get its whole TTL again. Disarmed, the nodes are killed before the expiry."""
+    cluster is recovered from the old leader's. The lease must get its whole TTL again, or it and its key must be refused as `DATA_LOSS`. Disarmed, the nodes are killed before the expiry."""
     links = Distance(nodes := rig.nodes(3))
     links.delay = 0.1
     a, *others = by_role(rig.boot(nodes))
@@ -40,7 +49,9 @@ def uncommitted_expiry(rig):
     each(Node.wipe, others)
     links.delay = 0
     control(rig.recover(a), "no seed")
-    rig.boot(nodes)
+    rig.boot(nodes, releases_spans=False)
+    if rig.armed and all(is_in_doubt(n, key) for n in nodes):
+        return "the hold is in quarantine"
     held, passed = insist(a.etcd.get, key).rows(), now() - sent
     premise(passed < TTL, "the recovery was too slow")
     require(held, f"{passed:.0f} s after an acknowledged renewal for {TTL} s, the hold is gone, and a renewal gives {renew(a)}")

@@ -1,9 +1,9 @@
-"""The twin of `recovery-keeps-an-uncommitted-expiry`. The seed's disk has the same history, and the opposite outcome is required."""
+"""The twin of `recovery-keeps-an-uncommitted-expiry`. The seed's disk has the same history, and the opposite answer would be wrong."""
 
 import time
 
 from cases import case
-from cases.recovered_expiry import TTL, renew
+from cases.recovered_expiry import TTL, is_in_doubt, renew
 from etcd import encode
 from rig import MB, Distance, Node, Rig, by_role, control, each, insist, premise, require, until
 
@@ -12,7 +12,7 @@ from rig import MB, Distance, Node, Rig, by_role, control, each, insist, premise
 def committed_elsewhere(rig: Rig) -> str:
     """Alice holds a lock, and Bob waits behind her. The leader is killed when only its log has the expiry of her lease. Its
     append still reaches the others, which commit it, and Bob gets the lock. Their disks are then lost, and the cluster is
-    recovered from the old leader's. Alice must not hold the lock again."""
+    recovered from the old leader's. Alice must not hold the lock again, before or after the release."""
     links = Distance(nodes := rig.nodes(3))
     links.delay = 0.1
     a, *others = by_role(rig.boot(nodes))
@@ -36,6 +36,8 @@ def committed_elsewhere(rig: Rig) -> str:
     each(Node.wipe, others)
     links.delay = 0
     control(rig.recover(a), "no seed")
-    rig.boot(nodes)
+    rig.boot(nodes, releases_spans=False)
+    require(is_in_doubt(a, "lock/alice") or queue(a) == ["lock/bob"], "Alice holds the lock until the release")
+    rig.release_spans(nodes)
     require(queue(a) == ["lock/bob"] and not renew(a), "Bob has won the lock, and Alice holds it again")
     return "only Bob holds the lock"

@@ -28,7 +28,7 @@ use crate::tools::{contents, flip_a_bit};
 use crate::users::{like_go, next, watch};
 
 /// A stopped node whose log has been trimmed, so that some writes are in its state alone.
-async fn survivor() -> Cluster {
+pub async fn survivor() -> Cluster {
     let mut cluster = Cluster::start(1, "--segment-size 2MiB --log-retain 2MiB").await;
     cluster.write(300, 100).await;
     cluster.write(30, 256 << 10).await;

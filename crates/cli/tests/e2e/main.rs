@@ -46,6 +46,7 @@ mod mends;
 mod observability;
 mod patroni;
 mod programs;
+mod quarantine;
 mod receiver;
 mod recover;
 mod repair;

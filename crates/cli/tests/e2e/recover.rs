@@ -322,3 +322,26 @@ pub fn number_after(text: &str, words: &str) -> i64 {
     let rest = text.split_once(words).unwrap().1;
     rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap()
 }
+
+/// Lua writes a number with 14 digits. The last seed is older than the first, and its cluster must still begin higher.
+#[tokio::test]
+async fn revisions_rise_from_seed_to_seed_and_keep_to_14_digits() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(1, 10).await;
+    let backup = cluster.dir.path().join("backup");
+    crate::backup::back_up(&cluster, &backup).await.unwrap();
+    let mut last = 1 << 32;
+    for (seed, is_restored) in [(1, false), (2, false), (0, true)] {
+        cluster.assert_nothing_is_lost().await;
+        cluster.nodes.iter_mut().for_each(Node::kill);
+        (0..3).filter(|at| is_restored || *at != seed).for_each(|at| cluster.nodes[at].wipe());
+        let node = &cluster.nodes[seed];
+        if is_restored { node.restore(&backup).await } else { node.recover("--accept-loss").await }
+            .unwrap();
+        cluster.start_new("--from-seed").await;
+        let put = cluster.nodes[0].connect().await.put("route", "", None).await.unwrap();
+        let revision = put.header().unwrap().revision();
+        assert!(last < revision && revision < 10_i64.pow(14), "{revision} follows {last}");
+        last = revision;
+    }
+}

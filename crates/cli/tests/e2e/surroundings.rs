@@ -10,8 +10,8 @@ use tokio::net::unix::pipe;
 
 use crate::backup::back_up;
 use crate::cluster::Cluster;
-use crate::files::contents;
 use crate::program::{TIDEMARK, assert_says, command, eventually, note_not_run, run, within_limit};
+use crate::tools::contents;
 
 const NOBODY: u32 = 65534;
 
@@ -229,7 +229,12 @@ fn without_landlock(arguments: &str) -> (bool, String) {
     let run = move || {
         let unknown = SeccompAction::Errno(rustix::io::Errno::NOSYS.raw_os_error().cast_unsigned());
         let (rules, arch) = ([(LANDLOCK_CREATE_RULESET, Vec::new())], std::env::consts::ARCH);
-        let filter = SeccompFilter::new(rules.into(), SeccompAction::Allow, unknown, arch.try_into().unwrap());
+        let filter = SeccompFilter::new(
+            rules.into(),
+            SeccompAction::Allow,
+            unknown,
+            arch.try_into().unwrap(),
+        );
         seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
         command.as_std_mut().output().unwrap()
     };

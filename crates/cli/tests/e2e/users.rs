@@ -10,13 +10,13 @@ use crate::node::Node;
 use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually, tidemark};
 use crate::tls::Certificates;
 
-const ROOT: &str = "--user root:r00t-secret";
-const SALES: &str = "sales:sales-secret";
+pub const ROOT: &str = "--user root:r00t-secret";
+pub const SALES: &str = "sales:sales-secret";
 const DENIED: &str = "etcdserver: permission denied";
 const NO_USER: &str = "etcdserver: user name is empty";
 
 /// A cluster in which `sales` may use the keys under `slot/`, and read `fare`.
-async fn with_users(size: u16) -> Cluster {
+pub async fn with_users(size: u16) -> Cluster {
     let cluster = Cluster::start(size, "").await;
     for arguments in [
         "user add root:r00t-secret",
@@ -32,7 +32,7 @@ async fn with_users(size: u16) -> Cluster {
     cluster
 }
 
-async fn as_root(node: &Node, arguments: &str) -> String {
+pub async fn as_root(node: &Node, arguments: &str) -> String {
     eventually(arguments, async || etcdctl(&node.client, &format!("{ROOT} {arguments}")).await)
         .await
 }
@@ -405,6 +405,8 @@ async fn rights_survive_a_new_disk_a_lost_majority_a_recovery_and_a_restore() {
             cluster.nodes[0].recover("--accept-loss").await.unwrap();
         }
         cluster.start_new("--from-seed").await;
+        let release = format!("release-spans --confirm --endpoints {} {ROOT}", cluster.endpoints());
+        eventually("a release", async || tidemark(&release).await).await;
         for node in &cluster.nodes {
             assert_rights(node).await;
         }

@@ -11,7 +11,7 @@ use super::principal::{Principal, Proof};
 use super::rights::{Rights, Role, Use};
 use super::rows::{ROLE_PREFIX, ROOT, RoleRow, SETTINGS_KEY, Settings, USER_PREFIX, UserRow};
 use super::token::Key;
-use crate::ops::missing_spans::Quarantine;
+use crate::ops::quarantine::Quarantine;
 use crate::refusal::{POLICY_MIB_MAX, Refusal};
 use crate::rows::span::Span;
 

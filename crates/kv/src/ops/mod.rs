@@ -2,8 +2,8 @@
 
 pub(crate) mod compare;
 pub(crate) mod contender;
-pub(crate) mod missing_spans;
 pub(crate) mod op;
+pub(crate) mod quarantine;
 pub(crate) mod range;
 pub(crate) mod survey;
 pub(crate) mod txn;

@@ -18,7 +18,9 @@ use crate::rows::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::rows::key_set::End;
 use crate::rows::keys::scan_while;
 use crate::state::changed_rows::try_changes_in;
-use crate::{Command, Cost, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, lease};
+use crate::{
+    Command, Cost, Effects, Keys, Meta, Refusal, Request, Row, Span, Table, Visitor, lease,
+};
 
 /// A user may have a thousand permissions, and a lease with one key must not take a scan for each.
 const BOUNDED_SCANS_MAX: usize = 4;
@@ -84,7 +86,9 @@ impl Keys for Verdict {
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
         match self {
             Self::LacksLease(id) if span == Span::Key(&id.to_be_bytes()) => Ok(()),
-            _ if table == Table::Leases => visit(Row::new(table, span.start(), Meta::default(), &[])),
+            _ if table == Table::Leases => {
+                visit(Row::new(table, span.start(), Meta::default(), &[]))
+            }
             Self::Blocked(key) if table == Table::Attachments && span.contains(key) => {
                 visit(Row::new(table, key, Meta::default(), &[]))
             }

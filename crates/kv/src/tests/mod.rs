@@ -13,6 +13,7 @@ mod overlay;
 mod pages;
 mod prefetch;
 mod prepared;
+mod quarantine;
 mod recent;
 mod rights;
 mod stale_attachments;

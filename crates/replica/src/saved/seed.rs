@@ -228,8 +228,9 @@ mod tests {
     fn the_later_successor_prevails_although_its_epoch_is_another() {
         let early = seed_with(first_epoch(CREATED + 100 * DAY));
         let rootless = Seed { root: Lineage::UNKNOWN_ROOT, ..seed_with(0) };
-        let in_order = [(&early, 1), (&early, 2), (&rootless, 150), (&early, 200), (&rootless, 300)]
-            .map(|(seed, days)| successor(seed, CREATED + days * DAY));
+        let in_order =
+            [(&early, 1), (&early, 2), (&rootless, 150), (&early, 200), (&rootless, 300)]
+                .map(|(seed, days)| successor(seed, CREATED + days * DAY));
         assert!(in_order.windows(2).all(|it| it[1].succeeds(it[0]) && !it[0].succeeds(it[1])));
         assert!(in_order.iter().all(|it| it.first_index.0 >= HEAD_START / 2));
     }

@@ -95,3 +95,15 @@ fn an_extension_keeps_its_bytes() {
         "07 00 0605040000 00 00 0000",
     );
 }
+
+#[test]
+fn an_epoch_travels_in_a_variant_of_its_own() {
+    let mut membership =
+        crate::testing::context(tidemark_log::Mode::Strict, 1).membership().clone();
+    let plain = postcard::to_stdvec(&Membership::pack(&membership)).unwrap();
+    membership.cluster.as_mut().unwrap().epoch = 7;
+    membership.seeded = Some(crate::Lineage { epoch: 8, ..crate::Lineage::default() });
+    let dated = postcard::to_stdvec(&Membership::pack(&membership)).unwrap();
+    assert_eq!([plain[0], dated[0]], [1, 2]);
+    assert_eq!(postcard::from_bytes::<Membership>(&dated).unwrap().unpack(), membership);
+}

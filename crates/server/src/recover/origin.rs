@@ -54,7 +54,8 @@ impl OwnCluster {
         let seed = identity.seed.as_ref();
         let ids = [identity.membership.cluster_id(), seed.map(|seed| seed.cluster_id)];
         let first_index = Index(u64::MAX);
-        let of_seed = seed.map(|it| Lineage { root: it.root, first_index, seed_last: it.last, epoch: 0 });
+        let of_seed =
+            seed.map(|it| Lineage { root: it.root, first_index, seed_last: it.last, epoch: 0 });
         Self {
             ids: ids.into_iter().flatten().collect(),
             seeded: identity.membership.seeded.or(of_seed),
@@ -75,7 +76,8 @@ impl OwnCluster {
 
     /// Whether an earlier rescue may have left missing spans besides those that the state now `shows`.
     pub fn may_have_other_spans(&self, shows: &[KeySpan]) -> bool {
-        let are_all_shown = [&[], shows].map(KeySpan::digest).map(Some).contains(&self.accepted_spans);
+        let are_all_shown =
+            [&[], shows].map(KeySpan::digest).map(Some).contains(&self.accepted_spans);
         (self.is_seed_of_a_rescue && !are_all_shown) || !self.is_known()
     }
 

@@ -513,7 +513,8 @@ fn kept_entries<'a>(
         }
         let (begun, later) = sequels.split_at(sequels.partition_point(|it| it.after < next));
         let reader = begun.last().map(|it| &it.reader).or(log).expect("a log gave each kept entry");
-        let entries = reader.entries(next, later.first().map_or(last, |it| it.after), APPLY_BYTES_MAX);
+        let entries =
+            reader.entries(next, later.first().map_or(last, |it| it.after), APPLY_BYTES_MAX);
         Some(entries.inspect(|entries| next = next + entries.len() as u64))
     })
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_kv::auth::Policy;
-use tidemark_kv::{Quarantine, 
-    Clears, Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Refusal, Row, Span,
-    Table, Undo, UndoCursor, ValueId, View, Visitor,
+use tidemark_kv::{
+    Clears, Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Quarantine, Refusal,
+    Row, Span, Table, Undo, UndoCursor, ValueId, View, Visitor,
 };
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;

@@ -132,7 +132,8 @@ impl ReadableState {
         let earlier_gaps = recorded_gaps(records.get())?;
         let renumbering = records.get().find(layout::RENUMBERING_KEY)?;
         let renumbering = renumbering.as_deref().and_then(Renumbering::decode).unwrap_or_default();
-        let ended_leases = Quarantine::of_row(records.get().find(layout::ENDED_LEASES_KEY)?.as_deref());
+        let ended_leases =
+            Quarantine::of_row(records.get().find(layout::ENDED_LEASES_KEY)?.as_deref());
         let lost_values = Vec::new();
         let mut state = Self {
             records,

@@ -9,7 +9,7 @@ use tidemark_etcd::pb::{
 use tidemark_kv::auth::Principal;
 use tidemark_kv::lease::{Close, Due, FindDue, Revoke};
 use tidemark_kv::{Command, Keys, Request, Response, Span, Table, View, attachment_key, read};
-use tidemark_log::Entry;
+use tidemark_log::{Entry, Index, Position, Term};
 
 use super::{Serial, copy, files_named, flip, open};
 use crate::{ReadableState, Store, StoreView, rescue_state};
@@ -154,17 +154,27 @@ fn a_rescue_does_not_take_the_rows_of_leases_for_a_sign_of_users() {
     check_each_rescue(&[TTL_SECONDS; LEASES], |view| assert!(!view.policy().is_on()));
 }
 
-/// A known issue. Its row and its deadline are in one block, and nothing else has its id.
+/// Its row and its deadline are in one block, and nothing else has its id.
 #[test]
-#[should_panic(expected = "the lease is gone")]
-fn a_lease_without_keys_outlasts_any_bad_block() {
+fn no_bad_block_makes_a_lease_without_keys_pass_for_expired() {
     let (state, mut model) = (tempfile::tempdir().unwrap(), Serial::default());
     model.run(&Request::Command(Command::Grant(LeaseGrantRequest { id: 1, ttl: 60 }))).unwrap();
     let store = open(state.path());
     store.apply(&model.log).unwrap();
     store.snapshot_and_wait().unwrap();
     drop(store);
-    rescue_each_block(state.path(), |_, view| {
-        assert!(!keys_in(view, Table::Leases).is_empty(), "the lease is gone");
+    let mut refusals = 0;
+    rescue_each_block_with(state.path(), &[], |_, store| {
+        let position = Position { term: Term(9), index: Index(9000) };
+        store.skip_to(position, r#"{"version":12}"#.into()).unwrap();
+        let ask = Command::TimeToLive(LeaseTimeToLiveRequest { id: 1, keys: false });
+        match read(&store.view(), &Request::Command(ask).by(Principal::operator())) {
+            Ok(Response::Command(reply)) => {
+                assert!(reply.decode_body::<LeaseTimeToLiveResponse>().unwrap().ttl >= 59);
+            }
+            Err(tidemark_kv::Refusal::LeaseInDoubt) => refusals += 1,
+            other => panic!("{other:?}"),
+        }
     });
+    assert!(refusals > 0, "no block had the lease");
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use tempfile::TempDir;
-use tidemark_kv::{Table, ValueId};
+use tidemark_kv::{Quarantine, Span, Table, ValueId};
 use tidemark_log::{Index, Position, Term};
 
 use super::{Serial, copy, files_named, flip, open, put};
@@ -75,6 +75,16 @@ fn a_span_that_was_never_released_outlasts_damage_to_its_list() {
 fn the_spans_of_a_seed_outlast_damage_to_their_record() {
     let (seed, key) = seed_with_a_span();
     assert_every_rescue_refuses(seed.path(), &key);
+}
+
+#[test]
+fn the_keys_of_a_seeds_ended_leases_outlast_damage_to_their_record() {
+    let (_, seed) = sold_slots();
+    let store = open(seed.path());
+    store.note_ended_leases(&Quarantine::from_iter([Span::Key(b"hold")])).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    assert_every_rescue_refuses(seed.path(), b"hold");
 }
 
 #[test]

@@ -17,7 +17,7 @@ use tidemark_formats::ClusterVersion;
 use tidemark_kv::auth::locked_row;
 use tidemark_kv::lease::{Age, Repair};
 use tidemark_kv::{
-    Content, Meta, Quarantine, Progress, Row, Table, ValueId, Write, attachment_key, writes_of,
+    Content, Meta, Progress, Quarantine, Row, Table, ValueId, Write, attachment_key, writes_of,
 };
 use tidemark_log::{Entry, Index};
 

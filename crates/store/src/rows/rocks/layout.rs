@@ -37,7 +37,7 @@ use bytes::{Buf, Bytes};
 use prost::encoding::encode_varint;
 use tidemark_formats::{ClusterVersion, STATE, made_up};
 use tidemark_kv::{
-    Clear, Content, Membership, Meta, Quarantine, Opening, Progress, Row, Table, ValueId, Write,
+    Clear, Content, Membership, Meta, Opening, Progress, Quarantine, Row, Table, ValueId, Write,
 };
 use tidemark_log::{Index, Position, Term};
 

@@ -110,7 +110,8 @@ impl Quarantine {
                 }
                 leases.extend(effect.key.as_ref().try_get_i64().ok());
             }
-            for effect in Effects::of(entry).flatten().take_while(|_| leases.len() > leases_before) {
+            for effect in Effects::of(entry).flatten().take_while(|_| leases.len() > leases_before)
+            {
                 if let Some(clear) = effect.begun_clear() {
                     keys.insert(clear.span());
                 } else if effect.table == Table::Keys {
