@@ -16,5 +16,6 @@ A finished rescue whose newest table is lost afterwards looks the same, and ther
 | Its files are linked in `state/aside` | So are those of a rescued state whose second rescue was interrupted |
 
 **Fix** The seed's identity records a hash of the spans that were accepted. If there were none, or the state shows just those, no record of others can be lost.
+The new test then showed that the second run also gave every write a new revision, since it took the seed's loss from revision 1 for entries that may not have committed. The identity now records where those begin.
 
 **Test** `interrupted-rescue-asks-for-more`, and `an_interrupted_rescue_asks_for_no_more_than_its_preview`.

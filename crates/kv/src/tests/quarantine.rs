@@ -10,7 +10,10 @@ use crate::auth::{Principal, ROOT};
 use crate::lease::{AdvanceClock, CheckOpen, Close, Deadline, Expire, Renew, Revoke};
 use crate::testing::{Serial, put};
 use crate::users::{Action, Change};
-use crate::{Command, Outcome, Quarantine, Refusal, ReleaseSpans, Request, Span, View, prefetch};
+use crate::{
+    Command, Cost, Meter, Outcome, Quarantine, Refusal, ReleaseSpans, Request, Span, View,
+    prefetch, read_within,
+};
 
 fn grant(id: i64) -> Request {
     Request::Command(Command::Grant(LeaseGrantRequest { id, ttl: 2 }))
@@ -56,6 +59,15 @@ fn expire(model: &mut Serial) {
     model.run(&Request::Command(Command::Expire(Expire { deadlines }))).unwrap();
 }
 
+/// Unlike the model's own reads, these know its cluster's version.
+fn serve(model: &mut Serial, request: &Request) {
+    if request.is_read_only() {
+        read_within(&model.state, request, model.context, &Meter::new(Cost::UNLIMITED)).unwrap();
+    } else {
+        model.run(request).unwrap();
+    }
+}
+
 fn uses_of(id: i64) -> [Request; 4] {
     [
         Request::Command(Command::Renew(Renew { ids: vec![2, id] })),
@@ -75,7 +87,7 @@ fn an_expiry_in_doubt_is_neither_confirmed_nor_denied_until_the_release() {
         assert_eq!(model.run(request).err(), Some(Refusal::LeaseInDoubt), "{request:?}");
     }
     for request in uses_of(2).iter().chain(&[get("other"), get("sold")]) {
-        model.run(request).unwrap();
+        serve(&mut model, request);
     }
     assert_eq!(model.run(&hold("new", 3)).err(), Some(Refusal::LeaseNotFound));
 
@@ -122,7 +134,7 @@ fn a_lease_that_is_granted_again_serves_at_once() {
     assert!(matches!(held, Outcome::Refused { refusal: Refusal::Stale, .. }));
 
     for request in [grant(3)].iter().chain(&uses_of(3)) {
-        model.run(request).unwrap();
+        serve(&mut model, request);
     }
 }
 

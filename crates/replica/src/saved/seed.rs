@@ -55,6 +55,10 @@ pub struct Seed {
     /// A hash of the missing spans with which a recovery made it. It is not sent either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spans_digest: Option<u64>,
+    /// The first entry that this recovery took for one which may have a rival, or else the one after the last.
+    /// It is not sent either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_contested: Option<Index>,
 }
 
 impl Seed {
@@ -71,6 +75,7 @@ impl Seed {
             names: membership.names_for_successor(),
             epoch: membership.cluster?.epoch,
             spans_digest: None,
+            first_contested: None,
         })
     }
 

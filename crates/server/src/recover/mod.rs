@@ -220,10 +220,14 @@ impl Recovery {
         if !remains.missing_spans().is_empty() {
             guard_missing_spans(&mut seed);
         }
-        let had_rival = remains.may_have_a_rival(identity);
-        let first_uncertain = identity.first_uncertain(kept_terms, remains.applied, remains.kept);
-        let contested =
-            Some(first_uncertain).filter(|first| had_rival && *first <= seed.last.index);
+        // An earlier run has replaced the identity, which alone told the committed entries from the others.
+        let earlier = identity.seed.as_ref().filter(|_| identity.mode().is_none());
+        let contested = earlier.and_then(|it| it.first_contested).or_else(|| {
+            let first = identity.first_uncertain(kept_terms, remains.applied, remains.kept);
+            remains.may_have_a_rival(identity).then_some(first)
+        });
+        let contested = contested.filter(|first| *first <= seed.last.index);
+        seed.first_contested = Some(contested.unwrap_or(seed.last.index + 1));
         seed.spans_digest = Some(KeySpan::digest(&remains.missing_spans()));
         if let Some(first_lost) = state.map(ReadableState::first_lost).transpose()?.flatten() {
             seed.first_lost = seed.first_lost.min(first_lost);
