@@ -11,13 +11,12 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use prost::Message;
-use tidemark_log::Entry;
 
 use crate::ops::op::Op;
 use crate::rows::key_set::KeyRanges;
-use crate::{Effects, Span, Table, lease};
+use crate::{Span, Table};
 
 /// Every node keeps the row in memory. So the keys of ended leases are covered by fewer and wider spans beyond these bounds.
 const ENDED_SPANS_MAX: usize = 1024;
@@ -92,38 +91,9 @@ impl Quarantine {
         }
     }
 
-    /// Adds the leases that these entries end, with their keys. The entries are not known to have committed.
-    ///
-    /// A leader is lost just after it has written the expiry of Alice's lock. The others may have committed that, and
-    /// given the lock to Bob. Or they never got it, and have acknowledged Alice's next renewal. The leader's disk is
-    /// the same in both cases, so neither "Alice holds it" nor "it is free" may be answered.
-    pub fn add_leases_ended_by(&mut self, entries: &[Entry]) {
-        let (mut keys, mut leases) = (KeyRanges::default(), Vec::new());
-        for entry in entries {
-            let leases_before = leases.len();
-            for effect in Effects::of(entry).flatten().filter(|it| it.table == Table::Leases) {
-                // The keys of a closed lease go later, so its entry does not name them.
-                if lease::is_closing(&effect) {
-                    keys.insert(Span::From(b""));
-                } else if effect.content.is_some() {
-                    continue;
-                }
-                leases.extend(effect.key.as_ref().try_get_i64().ok());
-            }
-            for effect in Effects::of(entry).flatten().take_while(|_| leases.len() > leases_before)
-            {
-                if let Some(clear) = effect.begun_clear() {
-                    keys.insert(clear.span());
-                } else if effect.table == Table::Keys {
-                    keys.insert(Span::Key(&effect.key));
-                }
-            }
-        }
+    /// Adds leases whose ends are in doubt, and their keys.
+    pub(crate) fn add_ended(&mut self, leases: Vec<i64>, keys: &KeyRanges) {
         *self = self.union(&Self { leases, ..keys.spans().collect() });
-        self.join_spans_to_fit();
-    }
-
-    fn join_spans_to_fit(&mut self) {
         let bytes = |spans: &[Ends]| spans.iter().map(Message::encoded_len).sum::<usize>();
         while self.spans.len() > ENDED_SPANS_MAX
             || (self.spans.len() > 1 && bytes(&self.spans) > ENDED_SPAN_BYTES_MAX)

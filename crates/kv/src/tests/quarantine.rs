@@ -7,7 +7,9 @@ use tidemark_etcd::pb::{
 
 use super::rights::with_users;
 use crate::auth::{Principal, ROOT};
-use crate::lease::{AdvanceClock, CheckOpen, Close, Deadline, Expire, Renew, Revoke};
+use crate::lease::{
+    AdvanceClock, CheckOpen, Close, Deadline, Expire, Renew, Revoke, quarantine_ends_in,
+};
 use crate::testing::{Serial, put};
 use crate::users::{Action, Change};
 use crate::{
@@ -46,7 +48,7 @@ fn ended_by(keys: &[String], end: impl FnOnce(&mut Serial)) -> (Serial, Quaranti
     end(&mut model);
     model.run(&put("sold", "")).unwrap();
     let mut quarantine = Quarantine::default();
-    quarantine.add_leases_ended_by(&model.log);
+    quarantine_ends_in(&model.log, &mut quarantine);
     (model, quarantine)
 }
 

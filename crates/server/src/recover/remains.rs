@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 use tidemark_kv::auth::Policy;
+use tidemark_kv::lease::quarantine_ends_in;
 use tidemark_kv::{Effects, Quarantine, Table, has_corrupt_body, kind, link};
 use tidemark_log::{
     Config, Entry, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
@@ -387,7 +388,7 @@ impl Remains {
     ) -> Result<(), NodeError> {
         let indexes = contested.max(self.applied.index + 1)..=self.kept.index;
         for entries in kept_entries(log, &self.sequels, indexes) {
-            self.ended_leases.add_leases_ended_by(&entries?);
+            quarantine_ends_in(&entries?, &mut self.ended_leases);
         }
         Ok(())
     }

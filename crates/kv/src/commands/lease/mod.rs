@@ -18,6 +18,7 @@ mod ending;
 mod hiding;
 mod repair;
 mod rows;
+mod uncertain;
 
 pub use self::calls::{CheckOpen, RENEWALS_MAX, Renew, Renewed};
 pub use self::clock::{AdvanceClock, GRACE_MILLIS, LEAD_MILLIS_MAX};
@@ -25,3 +26,4 @@ pub use self::ending::{Close, Closed, Deadline, Due, Expire, Expired, FindDue, R
 pub(crate) use self::hiding::may_hide;
 pub use self::repair::{Age, Repair};
 pub(crate) use self::rows::{check_not_closed, check_open, is_closing};
+pub use self::uncertain::quarantine_ends_in;
