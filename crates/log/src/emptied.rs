@@ -35,8 +35,14 @@ impl Reader {
     /// Keeps the written entries after `after` as an emptied log. Call it before a reset, from one thread at
     /// a time. After an error it can be called again.
     pub fn keep_emptied(&self, after: Index) -> Result<()> {
+        self.keep_emptied_between(after, Index(u64::MAX))
+    }
+
+    /// The same for the segments that end after `after`, and no later than `through`. They make an emptied log of
+    /// their own, which can be deleted before that of the later ones.
+    pub fn keep_emptied_between(&self, after: Index, through: Index) -> Result<()> {
         let (disk, dir) = (&self.source.disk, &self.source.dir);
-        let list = self.list_after(after);
+        let list = self.list_between(after, through);
         let (base, last) = (list.terms.base(), list.terms.last());
         let parent = dir.join(layout::EMPTIED);
         let finished =
@@ -77,6 +83,11 @@ impl Reader {
         Log::emptied(&self.source.disk, &self.source.dir)
     }
 
+    /// The places and extents of those logs. This reads none of their files.
+    pub fn list_emptied(&self) -> Result<Vec<Emptied>> {
+        find(&*self.source.disk, &self.source.dir)
+    }
+
     /// Deletes the emptied logs that end no later than `snapshot`, the last entry in the host's snapshot.
     pub fn delete_emptied(&self, snapshot: Index) -> Result<()> {
         let disk = &*self.source.disk;
@@ -90,7 +101,7 @@ impl Reader {
 
     /// What a copy of the written entries consists of.
     pub fn files(&self) -> Files {
-        let list = self.list_after(Index(0));
+        let list = self.list_between(Index(0), Index(u64::MAX));
         let file =
             |it: &list::Segment| (layout::segment_path(&self.source.dir, it.id.number), it.end);
         Files {
@@ -100,13 +111,17 @@ impl Reader {
         }
     }
 
-    /// The list of a closed log that consists of the segments with entries after `after`.
-    fn list_after(&self, after: Index) -> List {
+    /// The list of a closed log that consists of the segments that end after `after`, and no later than `through`.
+    fn list_between(&self, after: Index, through: Index) -> List {
         let catalog = self.source.catalog.lock();
         let segments = catalog.sealed.iter().chain(catalog.open.iter().map(|open| &open.segment));
-        let sealed: Vec<_> =
-            segments.filter(|it| it.last > after && it.last >= it.first).copied().collect();
+        let segments = segments.filter(|it| it.last > after && it.last >= it.first);
+        let (sealed, later): (Vec<_>, Vec<_>) =
+            segments.copied().partition(|it| it.last <= through);
         let mut terms = catalog.terms.clone();
+        if let Some(last) = sealed.last().filter(|_| !later.is_empty()) {
+            terms.truncate_suffix(last.last + 1);
+        }
         terms.truncate_prefix(sealed.first().map_or(terms.last().index, |it| it.first - 1));
         List { closed: true, mark: terms.last(), terms, sealed, ..List::default() }
     }
@@ -121,9 +136,13 @@ impl Log {
 }
 
 /// A finished emptied log. Its name repeats its extent, in case it loses its list.
-pub(crate) struct Emptied {
+#[derive(Debug)]
+pub struct Emptied {
+    /// Its directory.
     pub path: PathBuf,
+    /// The position before its first entry.
     pub base: Position,
+    /// Its last entry.
     pub last: Position,
 }
 

@@ -68,7 +68,7 @@ mod workers;
 
 pub use bytes::Bytes;
 pub use config::Config;
-pub use emptied::Files;
+pub use emptied::{Emptied, Files};
 pub use entry::Entry;
 pub use error::{Error, Result};
 pub use handle::Handle;

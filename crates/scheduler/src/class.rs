@@ -24,6 +24,8 @@ pub enum Class {
     Scrub,
     /// Giving back the blocks of deleted files.
     Deletion,
+    /// Reading the state's copies of entries that the log is waiting to drop.
+    Recheck,
 }
 
 /// What a class is entitled to while the log is busy. Rates are in bytes a second.
@@ -45,7 +47,7 @@ pub(crate) struct Terms {
 
 impl Class {
     /// Every class, in the order of their numbers.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::OldLog,
         Self::Member,
         Self::Blobs,
@@ -55,6 +57,7 @@ impl Class {
         Self::Watch,
         Self::Scrub,
         Self::Deletion,
+        Self::Recheck,
     ];
 
     pub(crate) fn terms(self) -> Terms {
@@ -69,6 +72,7 @@ impl Class {
             Self::Watch =>      ( 8.0, 128.0, 1.2,  0.7, Some(4.0)),
             Self::Scrub =>      ( 2.0,  64.0, 1.15, 0.5, Some(1.0)),
             Self::Deletion =>   (16.0, 128.0, 1.15, 0.7, None),
+            Self::Recheck =>    ( 2.0,  64.0, 1.15, 0.5, None),
         };
         Terms { floor: floor * MIB, resting: resting * MIB, growth, cut, weight }
     }

@@ -32,7 +32,8 @@ const USED_SHARE_MIN: f64 = 0.25;
 const RETURN_SHARE: f64 = 0.02;
 /// As its urgency nears 1, a class's floor rises to this multiple.
 const URGENT_FLOOR: f64 = 64.0;
-/// A catch-up that is slower than the writes never ends. So its floor is this multiple of their rate.
+/// A catch-up that is slower than the writes never ends, and such a recheck lets the log grow. So the floor of each is
+/// this multiple of their rate.
 const CATCH_UP_FLOOR: f64 = 1.5;
 
 /// What the log has done since it was opened, and where this member stands.
@@ -128,7 +129,7 @@ impl Paces {
         let floor = class.terms().floor * URGENT_FLOOR.powf(self.urgencies[class as usize].into());
         let catch_up = CATCH_UP_FLOOR * self.log_bytes_per_sec;
         match class {
-            Class::OldLog => floor.max(catch_up),
+            Class::OldLog | Class::Recheck => floor.max(catch_up),
             Class::Member => floor.max(catch_up / self.latest.donors.max(1) as f64),
             _ => floor,
         }
@@ -323,6 +324,12 @@ mod tests {
             let (rates, _) = Run::on_disk_of(200.0).greedy(&[class], 10);
             assert!(rates[class as usize] > 100.0, "{rates:?}");
         }
+    }
+
+    #[test]
+    fn a_recheck_lets_the_log_be_trimmed_faster_than_it_grows() {
+        let (rates, _) = Run::on_disk_of(200.0).greedy(&[Class::Recheck], 10);
+        assert!(rates[Class::Recheck as usize] > 100.0, "{rates:?}");
     }
 
     #[test]

@@ -78,6 +78,28 @@ def tight_start_resets_the_last_copy(rig: Rig) -> str:
     return "no value is lost"
 
 
+@case("start-trims-the-last-copy-beyond-its-recheck")
+def beyond_the_recheck(rig: Rig) -> str:
+    """A sole node retains 1.5 GiB of log, and is stopped. The first block of one late `.slots` file is zeroed (disarmed: of an early one).
+    It starts, and takes as many writes again. That must cost no value that `recover` could give before."""
+    [n] = nodes = rig.nodes(1, log_retain="1500MiB", segment_size=None)
+    n.resize(4000)
+    rig.boot(nodes)
+    fill(n, 1450)
+    n.stop(signal.SIGTERM)
+    files = sorted(n.dir.glob("state/db-*/*.slots"))
+    with open(files[-3 if rig.armed else 2], "r+b") as file:
+        os.pwrite(file.fileno(), bytes(4096), 0)
+    control(lacking(rig, n) == 0, "the log lacks those values")
+    serving(start([n]))
+    end, began = insist(n.etcd.put, "x", "x").revision(), now()
+    control(until(lambda: churn(n, 64) or n.has_trimmed(end), 200, 0), "the log was never trimmed")
+    took = now() - began
+    n.stop(signal.SIGTERM)
+    require(not (count := lacking(rig, n)), f"{took:.0f} s after the start, `recover` lacks {count} values")
+    return f"no value is lost after {took:.0f} s"
+
+
 @case("recover-gives-up-values-in-a-log-without-lists")
 def log_without_lists(rig: Rig) -> str:
     """A sole node is stopped. Its `.slots` files are zeroed, and it loses its `.values` files and its log's lists (disarmed: not those). It runs for a second.

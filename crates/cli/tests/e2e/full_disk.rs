@@ -15,9 +15,10 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tidemark_core::status::Status;
 
 use crate::cluster::Cluster;
+use crate::last_copy::files_with;
 use crate::node::Node;
 use crate::program::{assert_says, etcdctl, eventually, note_not_run, tidemark, within_limit};
-use crate::repair::state_files;
+use crate::repair::{await_no_emptied_log, state_files};
 use crate::tools::flip_a_bit;
 
 const NO_SPACE: &str = "etcdserver: mvcc: database space exceeded";
@@ -721,4 +722,38 @@ async fn no_node_is_ready_once_full_disks_have_stopped_even_the_deletes() {
         }
     };
     tokio::select! { () = keep_full => {}, () = delete_all => {} }
+}
+
+/// A sole node has lost the slots of its values, and its disk is tight when it starts. Its log is trimmed at once, or
+/// is reset because a bad record has cut it off behind the state. That log has the only other copies.
+#[tokio::test]
+async fn a_tight_disk_drops_no_entry_whose_value_is_damaged_in_the_state() {
+    for is_log_cut in [false, true] {
+        let Some(mut rig) = Rig::start_with(1, 256, "--segment-size 2MiB --log-retain 1GiB").await
+        else {
+            return;
+        };
+        let cluster = &mut rig.cluster;
+        cluster.write(30, 256 << 10).await;
+        cluster.write(10, 100).await;
+        cluster.nodes[0].stop().await;
+        for slots in state_files(&cluster.nodes[0], "slots") {
+            fs::write(&slots, vec![0; fs::metadata(&slots).unwrap().len() as usize]).unwrap();
+        }
+        if is_log_cut {
+            let (_, value) = &cluster.acknowledged["key/000055"];
+            let (file, offset) =
+                files_with(&cluster.nodes[0].data_dir.join("log"), value).remove(0);
+            (0..64).for_each(|byte| flip_a_bit(&file, offset + byte));
+        }
+        rig.disks[0].fill();
+        rig.disks[0].give_back(30 << 20);
+        cluster.start_all().await;
+        let node = &cluster.nodes[0];
+        let is_tight = |it: &Status| it.warnings.iter().any(|it| it.contains("its reserve is"));
+        node.await_status("a tight disk", is_tight).await;
+        node.await_status("a shorter log", |it| it.first_index > 20).await;
+        await_no_emptied_log(node).await;
+        cluster.assert_nothing_is_lost().await;
+    }
 }

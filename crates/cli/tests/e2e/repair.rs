@@ -376,6 +376,48 @@ async fn last_copy_in_a_log() -> (Cluster, usize) {
     (cluster, away)
 }
 
+/// The returning node has the value in its snapshot, but has lost the slot. Its reset must wait for no reading, so
+/// the old log has to outlast both the reset and the installation.
+#[tokio::test]
+async fn a_follower_that_resets_its_log_keeps_the_entries_whose_copies_it_has_not_read() {
+    let mut cluster = Cluster::start(3, &format!("{SHORT_LOG} --scrub-rate 0")).await;
+    let away = cluster.follower().await;
+    cluster.write(10, 1000).await;
+    cluster.assert_nothing_is_lost().await;
+    let index = cluster.acknowledged[&key(9)].0.cast_unsigned();
+    cluster.nodes[away].await_status("the puts", |it| it.applied_index >= index).await;
+    cluster.nodes[away].stop().await;
+    for file in ["slots", "values"].map(|it| state_files(&cluster.nodes[away], it)).concat() {
+        // A new file, in case this one is a segment of the log too.
+        let zeroes = vec![0; fs::metadata(&file).unwrap().len() as usize];
+        fs::remove_file(&file).and_then(|()| fs::write(&file, zeroes)).unwrap();
+    }
+    trim_past(&mut cluster, index + 20).await;
+    let others = [(away + 1) % 3, (away + 2) % 3];
+    for node in others {
+        cluster.nodes[node].stop().await;
+    }
+    for node in others {
+        cluster.corrupt(node, &key(9));
+        cluster.nodes[node].start();
+    }
+    cluster.leader().await;
+    cluster.nodes[away].start();
+    cluster.nodes[away].await_message("installed a checkpoint").await;
+    await_no_emptied_log(&cluster.nodes[away]).await;
+    for node in 0..3 {
+        cluster.assert_reads(node, &key(9)).await;
+    }
+}
+
+pub async fn await_no_emptied_log(node: &Node) {
+    eventually("the end of the old log", async || {
+        let left = node.data_dir.join("log/emptied").read_dir().map_or(0, Iterator::count);
+        if left == 0 { Ok(()) } else { Err(left) }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_not_lost() {
     let (mut cluster, away) = last_copy_in_a_log().await;
@@ -385,8 +427,7 @@ async fn a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_no
     for node in 0..3 {
         cluster.assert_reads(node, &key(9)).await;
     }
-    let kept = fs::read_dir(cluster.nodes[away].data_dir.join("log/emptied")).unwrap();
-    assert_eq!(kept.count(), 0, "the old log outlasts the installation");
+    await_no_emptied_log(&cluster.nodes[away]).await;
 }
 
 #[tokio::test]

@@ -166,6 +166,7 @@ impl StatusReporter {
         status.missing_values = damage.missing_values;
         status.lost_values = damage.lost_values;
         status.warnings.extend(damage.warning());
+        status.warnings.extend(self.sources.store.held_log_warning());
         let policy = self.sources.store.policy();
         if !policy.quarantine().is_empty() {
             status.warnings.push(format!(

@@ -67,8 +67,6 @@ pub(crate) struct CatchUp {
     pub state_server: StateServer,
     pub passes: Arc<parking_lot::Mutex<Passes>>,
     read_threads: Arc<ReadThreads>,
-    /// The state's snapshot when this node started. Nothing need have read its values since.
-    opened_at: Index,
 }
 
 impl CatchUp {
@@ -112,7 +110,6 @@ impl CatchUp {
             scheduler: scheduler.clone(),
             transfer,
             read_threads: Arc::default(),
-            opened_at: store.snapshot_position().index,
             state_server: StateServer {
                 handshake: handshake.clone(),
                 store: store.clone(),
@@ -159,18 +156,20 @@ impl CatchUp {
     /// It never gives up. A value may have rotted on every other member without anyone having read it. A
     /// node that emptied its log for want of a few blocks would then delete the last copy.
     ///
-    /// A log that damage has cut off behind the state is reset at the start, before anything has read that state. So
-    /// it is kept whole, unless the disk is tight, or the log ends before this cluster's `first_index` and so is a seed's.
+    /// A reset often comes at the start, before anything has read the state. The older entries that the state may
+    /// still need are kept apart, so that they can go as soon as it has been read. That spares a log which ends before
+    /// this cluster's `first_index`: it is a seed's, whose state `recover` or `restore` has just read.
     pub fn keep_entries(&self, base: Index, first_index: Index) -> bool {
         let (log, store) = (self.log.clone(), self.state_server.store.clone());
         let (terms, events) = (log.terms(), self.events.clone());
-        let snapshot = store.snapshot_position().index;
-        let keeps_all = base <= self.opened_at
-            && terms.last().index >= first_index
-            && !store.is_short_of_space();
-        let after =
-            move |store: &Store| if keeps_all { Index(0) } else { store.snapshot_position().index };
-        let has_entries = terms.last().index > after(&store).max(terms.base().index);
+        let (log_base, last) = (terms.base().index, terms.last().index);
+        let unchecked = move |store: &Store| {
+            let snapshot = store.snapshot_position().index;
+            let from = if last < first_index { snapshot } else { log_base };
+            (store.droppable_through(from, snapshot), snapshot)
+        };
+        let (droppable, snapshot) = unchecked(&store);
+        let has_entries = last > droppable.max(log_base);
         if !has_entries && base <= snapshot {
             return false;
         }
@@ -184,9 +183,13 @@ impl CatchUp {
                 return events.post(CatchUpEvent::EntriesKept);
             }
             loop {
-                let (log, after) = (log.clone(), after(&store));
-                let keep = move || log.keep_emptied(after).map_err(|error| error.to_string());
-                let kept = blocking::run(keep).await;
+                let (log, store) = (log.clone(), store.clone());
+                let keep = move || {
+                    let (droppable, snapshot) = unchecked(&store);
+                    log.keep_emptied_between(droppable, snapshot)?;
+                    log.keep_emptied(snapshot).map(|()| store.release_emptied_logs())
+                };
+                let kept = blocking::run(move || keep().map_err(|error| error.to_string())).await;
                 match kept.unwrap_or_else(|error| Err(error.to_string())) {
                     Ok(()) => return events.post(CatchUpEvent::EntriesKept),
                     Err(why) => events.post(CatchUpEvent::EntriesNotKept(why)),

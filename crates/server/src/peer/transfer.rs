@@ -300,11 +300,12 @@ impl Transfer {
     async fn clean(self: Arc<Self>) {
         loop {
             tokio::time::sleep(CLEANING_INTERVAL).await;
-            if !self.is_needless.load(Relaxed) {
-                continue;
-            }
-            let store = self.store.clone();
-            match blocking::run(move || store.delete_leftovers()).await {
+            let (store, is_needless) = (self.store.clone(), self.is_needless.load(Relaxed));
+            let clean = move || {
+                store.release_emptied_logs();
+                if is_needless { store.delete_leftovers() } else { Ok(()) }
+            };
+            match blocking::run(clean).await {
                 Ok(Ok(()) | Err(StoreError::Busy { .. })) | Err(_) => {}
                 Ok(Err(error)) => tracing::warn!(%error, "cannot clear away an abandoned transfer"),
             }

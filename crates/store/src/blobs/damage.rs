@@ -246,6 +246,17 @@ impl Damage {
             Instant::now() + (9 * attempt.began.elapsed()).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
     }
 
+    /// Reads the file in `directory`. If that no longer says anything, the collector saves it again.
+    pub fn scrub_file(&self, disk: &dyn Disk, directory: &Path) {
+        let saved = self.state.lock().saved.clone();
+        if !saved.is_empty() && KnownDamage::load(disk, directory).is_empty() {
+            let mut state = self.state.lock();
+            if state.saved == saved {
+                state.saved = KnownDamage::default();
+            }
+        }
+    }
+
     /// Makes what is known durable in `directory`. It is reported from then on, even if that failed.
     pub fn save(&self, disk: &dyn Disk, directory: &Path) -> Result<(), StoreError> {
         let state = self.state.lock();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
-use tidemark_disk::RealDisk;
+use tidemark_disk::{OpenMode, RealDisk};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
@@ -14,12 +14,12 @@ use super::buffer::BlobBuffer;
 use super::catalog::{BlobCatalog, Location};
 use super::collect::{Collector, Run};
 use super::context::BlobContext;
-use super::damage::{DamageReport, Fate, KnownDamage};
+use super::damage::{DAMAGE_FILE, DamageReport, Fate, KnownDamage};
 use super::donor::Donor;
 use super::file::{BlobFile, BlobRead, CheckInRow, OpenFiles};
 use super::flush::BlobFlusher;
 use super::horizon::Horizon;
-use super::list::{self, BlobList, BlobRecord};
+use super::list::{self, BlobList, BlobRecord, LIST_FILE};
 use super::peers::{ValueReply, ValueRequest};
 use super::repair::Repair;
 use super::tombstones::BlobTombstones;
@@ -206,6 +206,25 @@ impl BlobStore {
         self.catalog.with_list(task)
     }
 
+    /// Reads the list of files and the record of damage from the disk, and has either written again if it is damaged.
+    /// Otherwise an idle node would find that at its next start, when the copy in its memory is gone.
+    pub fn scrub_lists(&self) {
+        let (disk, directory) = (&**self.context().disk(), self.catalog.path());
+        for name in [LIST_FILE, DAMAGE_FILE] {
+            let _ = disk.open(&directory.join(name), OpenMode::Read).and_then(|file| file.evict());
+        }
+        self.catalog.damage().scrub_file(disk, directory);
+        self.with_list(|list| {
+            if let Err(error) = BlobList::read(disk, directory)
+                && !error.is_shortage()
+                && !self.is_closed()
+            {
+                tracing::error!("the list of values is damaged, and is written again: {error}");
+                let _ = list.save(disk, directory).inspect_err(|error| tracing::warn!("{error}"));
+            }
+        });
+    }
+
     /// Gives the database in `target` every blob so far, as links, with what is known of their damage.
     pub fn link_into(&self, target: &Path) -> Result<(), StoreError> {
         let (disk, _files_stay) = (&**self.context().disk(), self.collecting.lock());
@@ -251,12 +270,18 @@ impl BlobStore {
         number.inspect(|number| self.catalog.damage().note_damaged(*number, &path)).is_some()
     }
 
-    /// The parts of the blob files with any entries after `after` and up to `through`.
-    pub fn files_between(&self, after: Index, through: Index) -> Vec<FileInfo> {
-        self.records_between(after, through).iter().flat_map(BlobRecord::files).collect()
+    /// The last entry and the parts of the first blob file with any entries after `after` and up to `through`.
+    pub fn first_file_between(
+        &self,
+        after: Index,
+        through: Index,
+    ) -> Option<(Index, [FileInfo; 2])> {
+        let files = self.catalog.files();
+        let file = files.get(files.partition_point(|file| file.last() <= after))?;
+        (after < through && file.first() <= through).then(|| (file.last(), file.record().files()))
     }
 
-    /// The first entry of the first among those files that is known to be damaged.
+    /// The first entry of the first file with such entries that is known to be damaged.
     pub fn first_damaged_between(&self, after: Index, through: Index) -> Option<Index> {
         let mut records = self.records_between(after, through).into_iter();
         records.find(|it| self.catalog.damage().is_damaged(it.number)).map(|it| it.first)

@@ -1,20 +1,19 @@
-//! Reads the files that a database had when it was opened, before the log drops its copy of what they hold.
+//! Tracks which files of a database have been read since it was opened. The log drops no entry before that.
 //!
 //! A stopped node's `.slots` files are damaged, and its log still has their values. The node took a snapshot as it
 //! stopped, so its next start trims that log at once, long before a scrub. On a last disk, the values would be gone.
 //!
 //! So the log waits until those files have been read, and keeps the entries of a damaged one until it is repaired.
-//! A reset cannot wait, so it leaves those entries in an emptied log, which waits in the same way.
+//! A reset cannot wait, so it leaves those entries in an emptied log, which waits in the same way. Neither a long
+//! log nor a full disk is an exception.
 
 use parking_lot::Mutex;
 use tidemark_log::Index;
 
-/// The recheck ends after this much, which is more than a start trims. A log can hold hundreds of times as much.
-pub(crate) const BYTES_MAX: u64 = 1 << 30;
-
 /// How far the recheck of one database has come.
 pub(crate) struct Recheck {
-    pub opened_at: Index,
+    /// The files of later entries were written by this process.
+    opened_at: Index,
     progress: Mutex<Progress>,
 }
 
@@ -22,13 +21,14 @@ pub(crate) struct Recheck {
 struct Progress {
     wanted: Index,
     checked: Index,
-    read_bytes: u64,
-    emptied_wanted: Option<Extent>,
-    emptied_checked: Option<Extent>,
+    /// The snapshot that covers the emptied logs which are to be deleted next.
+    emptied_wanted: Option<Index>,
+    /// The emptied logs that stay because damage was found.
+    emptied_held: Option<Extent>,
 }
 
 /// The entries after the first index, through the second.
-type Extent = (Index, Index);
+pub(crate) type Extent = (Index, Index);
 
 impl Recheck {
     pub fn new(opened_at: Index) -> Self {
@@ -39,38 +39,59 @@ impl Recheck {
     pub fn ask(&self, base: Index, wanted: Index) -> Index {
         let mut progress = self.progress.lock();
         let checked = progress.checked.max(base);
-        if checked >= self.opened_at || progress.read_bytes >= BYTES_MAX {
+        if checked >= self.opened_at {
             return wanted;
         }
         progress.wanted = progress.wanted.max(wanted.min(self.opened_at));
         checked.min(wanted)
     }
 
-    /// The entries whose files are to be read next: those after the first index, through the second.
-    pub fn due(&self, base: Index) -> (Index, Index) {
+    /// The entries whose files are to be read next, if there are any.
+    pub fn due(&self, base: Index) -> Option<Extent> {
         let progress = self.progress.lock();
-        (progress.checked.max(base), progress.wanted)
+        Some((progress.checked.max(base), progress.wanted))
+            .filter(|(after, through)| after < through)
     }
 
-    pub fn note_checked(&self, through: Index, bytes: u64) {
+    pub fn note_checked(&self, through: Index) {
         let mut progress = self.progress.lock();
+        assert!(through >= progress.checked, "files are rechecked in the order of their entries");
         progress.checked = through;
-        progress.read_bytes += bytes;
     }
 
-    /// Returns whether the files of the emptied logs' entries have been read, and otherwise asks for that.
-    pub fn ask_for_emptied(&self, extent: Extent) -> bool {
-        let mut progress = self.progress.lock();
-        progress.emptied_wanted = Some(extent);
-        progress.emptied_checked == Some(extent)
+    /// Asks for the deletion of the emptied logs that `snapshot` covers.
+    pub fn ask_for_emptied(&self, snapshot: Index) {
+        self.progress.lock().emptied_wanted = Some(snapshot);
     }
 
-    pub fn due_for_emptied(&self) -> Option<Extent> {
-        let progress = self.progress.lock();
-        progress.emptied_wanted.filter(|it| progress.emptied_checked != Some(*it))
+    pub fn take_emptied_wanted(&self) -> Option<Index> {
+        self.progress.lock().emptied_wanted.take()
     }
 
-    pub fn note_emptied_checked(&self, extent: Extent) {
-        self.progress.lock().emptied_checked = Some(extent);
+    /// The emptied logs whose files have been read, and which stay for the damage in those.
+    pub fn emptied_held(&self) -> Option<Extent> {
+        self.progress.lock().emptied_held
+    }
+
+    pub fn set_emptied_held(&self, extent: Option<Extent>) {
+        self.progress.lock().emptied_held = extent;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_log_follows_the_recheck_until_that_has_reached_the_open() {
+        let (recheck, base) = (Recheck::new(Index(100)), Index(10));
+        assert_eq!(recheck.due(base), None);
+        assert_eq!(recheck.ask(base, Index(150)), base);
+        assert_eq!(recheck.due(base), Some((base, Index(100))));
+        recheck.note_checked(Index(99));
+        assert_eq!(recheck.ask(base, Index(50)), Index(50));
+        assert_eq!(recheck.ask(base, Index(150)), Index(99));
+        recheck.note_checked(Index(100));
+        assert_eq!((recheck.ask(base, Index(150)), recheck.due(base)), (Index(150), None));
     }
 }

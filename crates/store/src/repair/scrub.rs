@@ -35,10 +35,11 @@ pub struct Scrub {
 }
 
 impl Scrub {
-    /// Checks the MANIFEST, and begins a pass over the other files.
+    /// Checks the MANIFEST and the lists of values and of damage, and begins a pass over the other files.
     pub(crate) fn of_all_files(database: &Arc<Database>) -> Result<Self, StoreError> {
         let tables = table_checksums(database.rocks.db(), database.path());
         let mut files = tables.map_err(|error| database.fail_if_damage(error))?;
+        database.blobs.scrub_lists();
         database.blobs.with_list(|list| files.extend(list.files()));
         let saved = fs::read(database.path().join(PLACE)).ok().and_then(|it| it.try_into().ok());
         let start = saved.map_or_else(|| fastrand::u64(..), u64::from_le_bytes);

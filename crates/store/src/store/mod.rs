@@ -147,7 +147,7 @@ impl Store {
 
 /// Scrubbing, and free disk space.
 impl Store {
-    /// Checks the MANIFEST, and begins a pass over the other files.
+    /// Checks the MANIFEST and the lists, and begins a pass over the other files.
     pub fn scrub(&self) -> Result<Scrub, StoreError> {
         self.database().rocks.request_recount();
         Scrub::of_all_files(&self.database())

@@ -207,18 +207,7 @@ impl Store {
                 .move_aside(&self.directory.damaged(), format_like(self.directory.root()))?;
             tracing::warn!("the damaged state may hold more, and is kept in {}", aside.display());
         }
-        if !self.may_need_emptied_logs() {
-            self.delete_emptied_logs();
-        }
         self.abandon_transfer()
-    }
-
-    /// Deletes the emptied logs that the last snapshot covers. If that fails, a later call tries again.
-    fn delete_emptied_logs(&self) {
-        let Some(log) = self.factory.context.log.get() else { return };
-        if let Err(error) = log.delete_emptied(self.snapshot_position().index) {
-            tracing::warn!("{error}");
-        }
     }
 
     /// Starts to copy in the backup of `listing`, keeping those of its files that are here already.
@@ -241,7 +230,7 @@ impl Store {
             raise_format_file(self.directory.root(), staged.listing.cluster_version)?;
             self.replace(self.directory.commit(&staged.files))?;
             self.delete_damaged_if_replaced()?;
-            self.delete_emptied_logs();
+            self.release_emptied_logs();
         }
         self.deleter.delete(&self.directory.incoming())?;
         drop(staged);

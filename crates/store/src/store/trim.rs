@@ -1,32 +1,39 @@
 //! Keeps the log from dropping entries whose copies in the state may be damaged. [`crate::database::recheck`] says why.
 
+use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidemark_log::{Index, Op};
+use tidemark_disk::Stat;
+use tidemark_log::{Emptied, Index, Op, Reader};
 use tidemark_scheduler::Class;
 
 use super::Store;
 use crate::database::Database;
-use crate::database::recheck::BYTES_MAX;
+use crate::database::recheck::Extent;
 use crate::error::StoreError;
 use crate::files::checksum::FileInfo;
 use crate::repair::scrub::Scrub;
 use crate::rows::rocks::table_checksums;
 
 impl Store {
-    /// If `op` trims the log, cuts it back to the entries that the state is known not to need. It must then be
-    /// repeated later. This never waits for the disk.
-    ///
-    /// Only a disk that is short of space does not wait. A corrupt entry stays with its neighbours.
+    /// If `op` trims the log, cuts it back to what [may be dropped](Self::droppable_through). It must then be
+    /// repeated later. This never waits for the disk. A corrupt entry stays with its neighbours.
     pub fn limit_trim(&self, op: Op) -> Op {
         let Op::TruncatePrefix { through, retain_bytes } = op else {
             return op;
         };
         let Some(log) = self.factory.context.log.get() else { return op };
-        let (base, wanted) =
-            (log.terms().base().index, log.base_after_truncation(through, retain_bytes));
-        if wanted <= base || self.is_short_of_space() {
-            return op;
+        let wanted = log.base_after_truncation(through, retain_bytes);
+        let limit = self.droppable_through(log.terms().base().index, wanted);
+        if limit < wanted { Op::TruncatePrefix { through: limit, retain_bytes: 0 } } else { op }
+    }
+
+    /// How far up to `wanted` the state is known to need no entry of a log that begins after `base`. It starts to
+    /// check the rest, and never waits for the disk.
+    pub fn droppable_through(&self, base: Index, wanted: Index) -> Index {
+        if wanted <= base {
+            return wanted;
         }
         let database = self.database();
         let checked = database.recheck.ask(base, wanted);
@@ -34,76 +41,122 @@ impl Store {
             self.rechecker.request(&database);
         }
         let first_damaged = database.blobs.first_damaged_between(base, checked);
-        let limit = first_damaged.map_or(checked, |first| first - 1);
-        if limit < wanted { Op::TruncatePrefix { through: limit, retain_bytes: 0 } } else { op }
+        first_damaged.map_or(checked, |first| first - 1)
     }
 
-    /// Whether the emptied logs that the snapshot covers may have the last copy of a value. If so, ask again later.
-    pub(super) fn may_need_emptied_logs(&self) -> bool {
-        let Some(log) = self.factory.context.log.get() else { return false };
-        let (database, snapshot) = (self.database(), self.snapshot_position().index);
-        let extent = match log.emptied() {
-            Ok(logs) => {
-                let covered = logs.iter().filter(|log| log.terms.last().index <= snapshot);
-                let bases = covered.clone().map(|log| log.terms.base().index);
-                bases.min().zip(covered.map(|log| log.terms.last().index).max())
-            }
-            // One that has lost its list may have any entry.
-            Err(_) => Some((Index(0), database.recheck.opened_at)),
-        };
-        let Some(extent) = extent.filter(|_| !self.is_short_of_space()) else { return false };
-        if !database.recheck.ask_for_emptied(extent) {
+    /// Starts to check the state's copies of what is in the emptied logs that its snapshot covers. Those logs are
+    /// then deleted, unless a copy is damaged. Call it again until they are gone.
+    pub fn release_emptied_logs(&self) {
+        let (log, snapshot) = (self.factory.context.log.get(), self.snapshot_position().index);
+        if log.is_some_and(|log| !covered_by(snapshot, log).is_empty()) {
+            let database = self.database();
+            database.recheck.ask_for_emptied(snapshot);
             self.rechecker.request(&database);
-            return true;
         }
-        database.blobs.has_damage_between(extent.0, extent.1)
+    }
+
+    /// What an operator should know, if old entries take the room of a disk that is short of it.
+    pub fn held_log_warning(&self) -> Option<String> {
+        let log = self.factory.context.log.get().filter(|_| self.is_short_of_space())?;
+        let (database, base) = (self.database(), log.terms().base().index);
+        let damaged = database.blobs.first_damaged_between(base, self.snapshot_position().index);
+        let first = database.recheck.emptied_held().map(|(after, _)| after + 1).or(damaged)?;
+        Some(format!(
+            "its disk is short of space, but it keeps its log from entry {first} on, because that may \
+             have the last copies of damaged values. Make room, or end that damage"
+        ))
     }
 }
 
-/// Reads the files that the log is waiting for. Only a log that has every entry makes up for a damaged table.
+/// If the emptied logs cannot be listed, none is deleted for now.
+fn covered_by(snapshot: Index, log: &Reader) -> Vec<Emptied> {
+    let logs = log.list_emptied().inspect_err(|error| tracing::warn!("{error}"));
+    logs.into_iter().flatten().filter(|it| it.last.index <= snapshot).collect()
+}
+
+/// Reads the files that the log and the emptied logs are waiting for.
 pub(super) fn recheck(database: &Arc<Database>) -> Result<(), StoreError> {
-    recheck_emptied(database)?;
-    let context = database.blobs.context();
-    let base = context.log.get().map(|log| log.terms().base().index);
-    let (after, through) = database.recheck.due(base.unwrap_or_default());
-    if through <= after || database.rocks.check().is_err() {
+    let Some(log) = database.blobs.context().log.get() else { return Ok(()) };
+    if let Some(extent) = database.recheck.due(log.terms().base().index) {
+        let segments = log.files().segments.into_iter().map(|(path, _)| path);
+        read_copies(database, extent, segments, &|through| database.recheck.note_checked(through))?;
+    }
+    let snapshot = database.recheck.take_emptied_wanted();
+    snapshot.map_or(Ok(()), |snapshot| delete_emptied_unless_needed(database, log, snapshot))
+}
+
+fn delete_emptied_unless_needed(
+    database: &Arc<Database>,
+    log: &Reader,
+    snapshot: Index,
+) -> Result<(), StoreError> {
+    let logs = covered_by(snapshot, log);
+    let (bases, lasts) = (logs.iter().map(|it| it.base.index), logs.iter().map(|it| it.last.index));
+    let Some(extent @ (after, through)) = bases.min().zip(lasts.max()) else { return Ok(()) };
+    let disk = database.blobs.context().disk();
+    let segments = logs
+        .iter()
+        .flat_map(|log| disk.list(&log.path).into_iter().flatten().map(|name| log.path.join(name)));
+    let is_read = database.recheck.emptied_held() == Some(extent)
+        || read_copies(database, extent, segments, &drop)?;
+    if !is_read {
         return Ok(());
     }
-    let mut files = database.blobs.files_between(after, through);
-    if after == Index(0) {
-        files.extend(table_checksums(database.rocks.db(), database.path())?);
-    }
-    let bytes = files.iter().map(|file| file.size).sum();
-    if read_files(database, files)? {
-        database.recheck.note_checked(through, bytes);
+    let is_needed = database.blobs.has_damage_between(after, through);
+    database.recheck.set_emptied_held(is_needed.then_some(extent));
+    if !is_needed && let Err(error) = log.delete_emptied(through) {
+        tracing::warn!("{error}");
     }
     Ok(())
 }
 
-/// Reads the blob files that the emptied logs are waiting for, from the newest back.
-fn recheck_emptied(database: &Arc<Database>) -> Result<(), StoreError> {
-    let Some(extent) = database.recheck.due_for_emptied() else { return Ok(()) };
-    let mut bytes = 0;
-    let files = database.blobs.files_between(extent.0, extent.1).into_iter().rev();
-    let files = files.take_while(|file| {
-        let has_room = bytes < BYTES_MAX;
-        bytes += file.size;
-        has_room
-    });
-    if read_files(database, files.collect())? {
-        database.recheck.note_emptied_checked(extent);
+/// Reads the state's copies of some entries, which a log has in those `segments`, and notes any damage. After each
+/// file it tells `on_progress` how far it has come, so that a full disk gets its room bit by bit. Returns whether it
+/// got through them all.
+///
+/// Only a log that has every entry makes up for a damaged table. And no log makes up for a file of values that is
+/// its own segment under another name, so most of a long log costs only the reading of its slots.
+fn read_copies(
+    database: &Arc<Database>,
+    (mut after, through): Extent,
+    segments: impl Iterator<Item = PathBuf>,
+    on_progress: &dyn Fn(Index),
+) -> Result<bool, StoreError> {
+    if after == Index(0) {
+        let has_failed = database.rocks.check().is_err_and(|error| error.is_damage());
+        if has_failed
+            || !read_files(database, table_checksums(database.rocks.db(), database.path())?)?
+        {
+            return Ok(false);
+        }
     }
-    Ok(())
+    let disk = database.blobs.context().disk();
+    let segments: HashMap<u64, Stat> =
+        segments.flat_map(|path| disk.stat(&path)).map(|stat| (stat.inode, stat)).collect();
+    let is_segment = |file: &FileInfo| {
+        let stat = disk.stat(&database.path().join(&file.name));
+        stat.is_ok_and(|it| it.links > 1 && segments.get(&it.inode) == Some(&it))
+    };
+    while let Some((last, files)) = database.blobs.first_file_between(after, through) {
+        if !read_files(database, files.into_iter().filter(|it| !is_segment(it)).collect())? {
+            return Ok(false);
+        }
+        after = last;
+        on_progress(after);
+    }
+    on_progress(after.max(through));
+    Ok(true)
 }
 
 /// Notes any damage in these `files`. Returns whether it got through them before the database was closed.
 fn read_files(database: &Arc<Database>, files: Vec<FileInfo>) -> Result<bool, StoreError> {
-    let mut scrub = Scrub::of_files(database, files);
+    let (mut scrub, context) = (Scrub::of_files(database, files), database.blobs.context());
     while let Some(piece_bytes) = scrub.step()? {
         if database.blobs.is_closed() {
             return Ok(false);
         }
-        database.blobs.context().config.scheduler.take(Class::Scrub, piece_bytes);
+        context.config.scheduler.set_urgency(Class::Recheck, context.free_space.is_short().into());
+        context.config.scheduler.take(Class::Recheck, piece_bytes);
     }
     Ok(true)
 }

@@ -313,6 +313,16 @@ fn puts_and_counts_never_read_a_large_value() {
 }
 
 #[test]
+fn the_scrub_writes_a_damaged_list_of_values_again() {
+    let (model, dir) = stopped_state();
+    let store = open(dir.path());
+    flip(&files_named(dir.path(), "VALUES")[0], 20);
+    scrub(&store).unwrap();
+    drop(store);
+    assert_eq!(model.assert_prefix(&open(dir.path())), 300);
+}
+
+#[test]
 fn the_scrub_reads_every_byte_and_ignores_files_that_compaction_replaced() {
     let (mut model, dir) = stopped_state();
     let (store, mut rng) = (open(dir.path()), Rng::with_seed(3));

@@ -23,6 +23,7 @@ mod rescued_tail;
 mod store;
 mod tables;
 mod transfer;
+mod trim;
 mod unswept;
 mod views;
 
