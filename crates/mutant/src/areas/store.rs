@@ -21,6 +21,8 @@ macro_rules! store {
             EndScanAtBadBlock,
             /// A repair takes what any peer sends.
             BelieveAnyPeer,
+            /// A repair that has no hash takes the only copy on one peer's word.
+            BelieveSolePeer,
             /// A value is called lost although a member has not answered.
             GiveUpValueUnheard,
             /// A rewrite gives the corrupt bytes of a lost value a hash that they match.

@@ -7,7 +7,7 @@
 //! | Our copy | A peer has it | Every member lacks it | Some member is silent, cannot read it, or has collected it |
 //! |---|---|---|---|
 //! | Corrupt | Copies the peer's | Copies ours, which stays corrupt, and records the value as lost | Stops, and is tried again |
-//! | Without a slot | Copies the one that matches our row or a peer's slot, or else that [two peers agree on](Claims) | Writes zeroes, records the value as lost, and keeps the old file aside | Stops, and is tried again |
+//! | Without a slot | Copies the one that matches our row or two peers' slots, or else that [two members agree on](Claims) | Writes zeroes, records the value as lost, and keeps the old file aside | Stops, and is tried again |
 //! | Absent | Copies the peer's | Stops, and records the value as lost | Stops, and is tried again |
 //! | Unreadable | Copies the peer's | Stops, and is tried again | Stops, and is tried again |
 //!
@@ -17,6 +17,7 @@
 //! overwriting or deleting its key ends every case.
 
 use std::cell::LazyCell;
+use std::collections::HashSet;
 use std::collections::btree_map::Entry;
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::RangeInclusive;
@@ -121,6 +122,15 @@ impl Wanted {
         self.slot.is_some_and(|slot| !slot.has_check())
     }
 
+    /// Whether our sound slots say that we have neither its bytes nor its hash. A last copy is then taken with the hash
+    /// that its holder has stored, just as a transfer would take it.
+    ///
+    /// Only B has the value, and serves it. If the others refused it, that would prevent no answer, and B's next disk
+    /// would lose it.
+    fn is_given_up(&self) -> bool {
+        self.is_unlisted() && self.is_slot_sound && !self.is_relisted
+    }
+
     /// The slot that a peer's value must match: ours, unless that is damaged too.
     ///
     /// B's memory is bad, or B has applied another entry at that index. Without this rule, what B
@@ -130,10 +140,10 @@ impl Wanted {
     }
 }
 
-/// What the peers say of something that we have no checksum for. It is believed once two of them agree,
-/// or if every member has answered and none contradicts it.
+/// What the peers say of something that we have no checksum for. Bytes and hashes are believed only once two members
+/// agree on them, of which this node may be one. Only a value that we have [given up](Wanted::is_given_up) needs less.
 ///
-/// Our slots are damaged, and B's memory is bad. If we believed B alone, its value would be served.
+/// Our slots are damaged, C's copy has rotted, and B's memory is bad. If we believed B alone, its value would be served.
 #[derive(Clone)]
 struct Claims<T>(Vec<T>);
 
@@ -147,6 +157,8 @@ impl<T> Claims<T> {
         None
     }
 
+    /// The claim that no member contradicts, if all have answered. It may still rest on one word.
+    ///
     /// A replaced disk is not awaited, since its successor may be waiting for this very repair.
     fn undisputed(mut self, answered: Answered, merge: impl Fn(T, T) -> Option<T>) -> Option<T> {
         let last = self.0.pop().filter(|_| answered != Answered::NotByAll)?;
@@ -248,12 +260,17 @@ impl Repair<'_> {
             Holding::Intact(value) => Some(value),
             _ => None,
         };
+        let table = LazyCell::new(|| salvage.slot_table());
+        let is_ours_too = |id, value: &[u8]| {
+            mutant!(BelieveSolePeer => return true);
+            table.as_ref().is_ok_and(|table| salvage.confirms(table, id, value))
+        };
         let mut unasked = &bad[..];
         while !unasked.is_empty() {
             let places;
             (places, unasked) = unasked.split_at(fitting(unasked.iter().map(|at| wanted[*at].len)));
             let batch: Vec<_> = places.iter().map(|at| wanted[*at]).collect();
-            for (&at, fetched) in places.iter().zip(self.fetch(&batch, waiter)) {
+            for (&at, fetched) in places.iter().zip(self.fetch(&batch, waiter, &is_ours_too)) {
                 let fetched = fetched.or_else(|fate| among_kept(&wanted[at]).ok_or(fate));
                 match (fetched, &mut values[at]) {
                     (Ok(value), place) => {
@@ -274,7 +291,12 @@ impl Repair<'_> {
     }
 
     /// Asks the peers for values that fit in one request, until each has arrived.
-    fn fetch(&self, wanted: &[Wanted], waiter: Waiter) -> Vec<Result<Bytes, Fate>> {
+    fn fetch(
+        &self,
+        wanted: &[Wanted],
+        waiter: Waiter,
+        is_ours_too: &dyn Fn(ValueId, &[u8]) -> bool,
+    ) -> Vec<Result<Bytes, Fate>> {
         let request = ValueRequest::Values(wanted.iter().map(|it| (it.id, it.len)).collect());
         let mut values = vec![Err(Fate::Lost); wanted.len()];
         let mut claims = vec![Claims(Vec::new()); wanted.len()];
@@ -292,11 +314,35 @@ impl Repair<'_> {
             }
             if values.iter().all(Result::is_ok) { Break(()) } else { Continue(()) }
         });
-        let settle = |((value, claims), wanted): ((Result<_, _>, Claims<_>), &Wanted)| {
+        let settle = |((value, claims), wanted): ((Result<_, _>, Claims<Bytes>), &Wanted)| {
             let fate = |fate| if wanted.has_heard_all(answered) { fate } else { Fate::Pending };
-            value.or_else(|so_far| claims.undisputed(answered, |_, _| None).ok_or(fate(so_far)))
+            value.or_else(|so_far| {
+                let sole = claims.undisputed(answered, |_, _| None);
+                let is_confirmed = |value: &Bytes| {
+                    is_ours_too(wanted.id, value)
+                        || (wanted.is_given_up() && self.is_listed(wanted.id, value, waiter))
+                };
+                sole.filter(is_confirmed).ok_or(fate(so_far))
+            })
         };
         values.into_iter().zip(claims).zip(wanted).map(settle).collect()
+    }
+
+    /// Whether a member has stored the hash of `value`, and none has another.
+    fn is_listed(&self, id: ValueId, value: &[u8], waiter: Waiter) -> bool {
+        let mut checks = Vec::new();
+        // A peer lists nothing for a horizon that it has collected beyond, or has yet to reach.
+        for horizon in [self.catalog.collected(), self.catalog.buffered_through()] {
+            let request = ValueRequest::Slots { ids: id..=id, horizon };
+            self.catalog.context().ask_peers(&request, waiter, &mut |reply| {
+                if let ValueReply::Slots(Holding::Intact(list)) = reply {
+                    checks.extend(list.slots.iter().map(|it| it.2).filter(|it| *it != NO_CHECK));
+                }
+                Continue(())
+            });
+        }
+        checks.dedup();
+        checks == [id.check_of(value)]
     }
 }
 
@@ -400,11 +446,14 @@ impl Repair<'_> {
     ) -> Result<Vec<Slot>, StoreError> {
         let (mut relisted, number) = (self.catalog.damage().relisted.lock(), file.record().number);
         if let Entry::Vacant(place) = relisted.entry(number) {
-            let salvaged = Salvage::open(self.catalog, file)?.slots()?;
+            let salvage = Salvage::open(self.catalog, file)?;
+            let salvaged = salvage.slots()?;
+            let own = salvage.slot_table()?.into_sorted().iter().map(Slot::check).collect();
             let newest = self.catalog.buffered_through();
             let referenced = LazyCell::new(|| tombstones.referenced(&file.ids()));
             let complete = |index| {
-                let list = &mut |ids: &_| self.list(ids, index, &|| referenced.as_deref().ok());
+                let list =
+                    &mut |ids: &_| self.list(ids, index, &own, &|| referenced.as_deref().ok());
                 let listed = fill_gaps(file, &salvaged, list);
                 listed.map(|slots| (index, slots))
             };
@@ -480,17 +529,21 @@ impl Repair<'_> {
 
     /// Has the peers list the first blobs among `ids` that are live at `horizon` or later.
     ///
-    /// Unless two of them agree on every hash, those that are `referenced` by our rows count. That reads all rows.
+    /// Unless two of them agree on the list, a hash counts only if our damaged slots have it too, or if it is
+    /// `referenced` by our rows. That reads all rows.
     fn list<'r>(
         &self,
         ids: &RangeInclusive<ValueId>,
         horizon: Index,
+        own_checks: &HashSet<u64>,
         referenced: &dyn Fn() -> Option<&'r [(ValueId, u32, u64)]>,
     ) -> Result<SlotList, Fate> {
         let request = ValueRequest::Slots { ids: ids.clone(), horizon };
         let (mut list, mut claims) = (Err(Fate::Lost), Claims(Vec::<SlotList>::new()));
+        let mut may_list_later = false;
         let answered =
             self.catalog.context().ask_peers(&request, Waiter::Background, &mut |reply| {
+                may_list_later |= reply == ValueReply::Slots(Holding::Unreadable);
                 match reply {
                     ValueReply::Slots(Holding::Intact(mut it)) if it.fits(ids) => {
                         // Each peer ends its list where it likes.
@@ -509,8 +562,17 @@ impl Repair<'_> {
         let is_agreed = list.is_ok();
         let mut list = list
             .or_else(|so_far| claims.undisputed(answered, SlotList::merge).ok_or(fate(so_far)))?;
-        if list.slots.iter().any(|(.., check)| !is_agreed || *check == NO_CHECK) {
+        if !is_agreed {
+            let unconfirmed = list.slots.iter_mut().filter(|it| !own_checks.contains(&it.2));
+            unconfirmed.for_each(|(.., check)| *check = NO_CHECK);
+        }
+        let lacks_check = |list: &SlotList| list.slots.iter().any(|(.., check)| *check == NO_CHECK);
+        if lacks_check(&list) {
             list.prefer_checks_of(referenced().ok_or(Fate::Pending)?);
+        }
+        // A rewrite would give up a hash that a second member may soon confirm.
+        if !is_agreed && may_list_later && lacks_check(&list) {
+            return Err(Fate::Pending);
         }
         Ok(list)
     }

@@ -213,6 +213,18 @@ impl<'a> Salvage<'a> {
         Ok(None)
     }
 
+    /// Whether what is left of our own slot vouches for a peer's `value`: it has that hash, or points at those bytes.
+    /// Zeroes show nothing, since they also stand in for a missing value.
+    pub fn confirms(&self, table: &SlotTable, id: ValueId, value: &[u8]) -> bool {
+        let check = id.check_of(value);
+        let points_at_it = |slot: &Slot| {
+            (slot.id, slot.len as usize) == (id, value.len())
+                && value.iter().any(|byte| *byte != 0)
+                && matches!(self.read(*slot), Ok(OwnCopy::Corrupt(own)) if own == value)
+        };
+        table.slots.iter().any(|slot| slot.check() == check || points_at_it(slot))
+    }
+
     fn is_reliable(&self, table: &SlotTable, at: usize) -> Result<bool, StoreError> {
         Ok(table.is_in_place(at) && matches!(self.read(table.slots[at])?, OwnCopy::Intact(_)))
     }

@@ -238,7 +238,11 @@ impl<'a> Session<'a> {
             match holding {
                 Holding::Intact(ref bytes) if slot.matches(bytes) => *value = holding,
                 // It has repaired the value since it listed it, and would now list this hash.
-                Holding::Intact(ref bytes) if donor == 0 && fits_unchecked(slot, bytes) => {
+                Holding::Intact(ref bytes)
+                    if donor == 0
+                        && fits_unchecked(slot, bytes)
+                        && self.sends_again(slot, &holding)? =>
+                {
                     *value = holding;
                 }
                 Holding::Collected | Holding::Lost if donor == 0 => *value = holding,
@@ -246,6 +250,16 @@ impl<'a> Session<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the first donor gives the same `holding` a second time. No hash covers a value that it has listed
+    /// without one, so a bit that flipped on the way would otherwise be hashed here, and served for good.
+    fn sends_again(&self, slot: &Slot, holding: &Holding<Bytes>) -> Result<bool, StoreError> {
+        let request = ValueRequest::Values(vec![(slot.id, slot.len)]);
+        let reply = self.ask_donor(0, &StateRequest::Values(self.checkpoint, request))?;
+        Ok(
+            matches!(reply, StateReply::Values(ValueReply::Values(again)) if again.first() == Some(holding)),
+        )
     }
 
     /// Looks on the receiver's own disk for the `values` that the donors have not given. Returns whether it

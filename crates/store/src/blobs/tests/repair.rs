@@ -395,15 +395,44 @@ fn slots_are_not_rebuilt_from_the_only_list_if_our_rows_have_other_hashes() {
     assert_eq!(cluster.node(0).refused(), [value(20)]);
 }
 
-/// A known issue. Every member has answered, and neither they nor our row contradict that peer.
+/// Every member has answered, and neither they nor our row contradict that peer.
 #[test]
-#[should_panic(expected = "a wrong value")]
 fn a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy() {
-    let cluster = Cluster::filled();
-    cluster.node(0).corrupt_slot(value(3), 0);
-    cluster.node(2).corrupt(value(3));
-    cluster.node(1).is_lying = true;
-    assert_eq!(cluster.node(0).refused(), [value(3)]);
+    for byte in 0..SLOT_BYTES as u64 {
+        let cluster = Cluster::filled();
+        cluster.node(0).corrupt_slot(value(3), byte);
+        cluster.node(2).corrupt(value(3));
+        cluster.node(1).is_lying = true;
+        assert_eq!(cluster.node(0).refused(), [value(3)]);
+        cluster.node(1).is_lying = false;
+        assert_eq!(cluster.node(0).refused(), [], "our own slot is the second witness");
+        cluster.assert_repairs(0);
+    }
+}
+
+/// Node 1 has stored other bytes under a hash of their own, and only it can still list or send that value.
+#[test]
+fn neither_a_read_nor_a_rewrite_takes_bytes_and_their_hash_on_one_word() {
+    let (mut cluster, mut other) = (Cluster::filled(), Cluster::filled());
+    cluster.model.run(&put("20", vec![1; 300])).unwrap();
+    other.model.run(&put("20", vec![2; 300])).unwrap();
+    cluster.node(1).apply_up_to(&other.model.log, usize::MAX);
+    cluster.catch_up();
+    for node in [0, 2] {
+        cluster.node(node).corrupt_slot(value(20), 0);
+    }
+    let files = cluster.node(0).files();
+    for _ in 0..2 {
+        assert_eq!(cluster.node(0).refused(), [value(20)]);
+        let report = cluster.node(0).collect();
+        assert_eq!((report.damaged_files, report.lost_values), (1, 0));
+    }
+    assert_eq!(cluster.node(0).files(), files, "our own copy is destroyed");
+
+    cluster.put(20);
+    cluster.node(0).apply_up_to(&cluster.model.log, usize::MAX);
+    cluster.node(0).collect();
+    cluster.assert_repairs(0);
 }
 
 #[test]
@@ -514,6 +543,19 @@ fn no_value_is_given_up_while_a_member_is_silent_and_the_damage_outlives_a_resta
 
     cluster.set_reachable(&[2], true);
     cluster.assert_repairs(0);
+}
+
+#[test]
+fn the_scrub_has_a_damaged_record_of_damage_written_again() {
+    let cluster = Cluster::filled();
+    (0..NODES).for_each(|node| cluster.node(node).corrupt(value(3)));
+    cluster.node(0).scrub();
+    assert_eq!(cluster.node(0).collect().lost_values, 1);
+    cluster.node(0).disk.flip_bit(&Path::new(DATABASE).join("DAMAGE"), 1).unwrap();
+    cluster.node(0).blobs.scrub_lists();
+    cluster.node(0).collect();
+    cluster.restart(0);
+    assert_eq!(cluster.node(0).blobs.damage_report().lost_values, 1);
 }
 
 #[test]
@@ -986,10 +1028,9 @@ fn old_slots_become_those_of_the_peers_whatever_damage_or_power_cut_the_conversi
     }
 }
 
-/// A known issue. Its CRC would also match another value, so no copy is believed.
-#[test]
-#[should_panic(expected = "the good copy is refused")]
-fn a_value_that_was_corrupt_everywhere_during_its_conversion_is_served_once_a_good_copy_turns_up() {
+/// Every node converts a state in which the value of key 3 is corrupt. The bytes that `turn_up` makes of that value
+/// then appear in its place on node 1.
+fn converted_without_a_good_copy(turn_up: impl Fn(&[u8]) -> Vec<u8>) -> Cluster {
     let cluster = Cluster::filled();
     for number in 0..NODES {
         let (values, offset, _) = cluster.node(number).place(value(3));
@@ -1002,8 +1043,46 @@ fn a_value_that_was_corrupt_everywhere_during_its_conversion_is_served_once_a_go
     let (values, offset, _) = cluster.node(1).place(value(3));
     let (_, good) =
         blobs_of(&cluster.model.state).into_iter().find(|it| it.0.value_id() == value(3)).unwrap();
-    cluster.node(1).disk.overwrite(&values, offset, &good).unwrap();
+    let found = turn_up(&good);
+    assert_eq!(crc(value(3), &found), crc(value(3), &good));
+    cluster.node(1).disk.overwrite(&values, offset, &found).unwrap();
+    cluster
+}
+
+/// Nothing can tell this run from that of the next test.
+#[test]
+#[should_panic(expected = "the good copy is refused")]
+fn a_value_that_was_corrupt_everywhere_during_its_conversion_is_served_once_a_good_copy_turns_up() {
+    let cluster = converted_without_a_good_copy(<[u8]>::to_vec);
     assert_eq!(cluster.node(0).refused(), [], "the good copy is refused");
+}
+
+#[test]
+fn another_value_with_the_crc_of_a_lost_one_is_refused_until_its_key_is_put_again() {
+    let mut cluster = converted_without_a_good_copy(|good| {
+        let polynomial = [0xf1, 0x76, 0xec, 0x05, 0x01].into_iter().chain(std::iter::repeat(0));
+        good.iter().zip(polynomial).map(|(byte, bits)| byte ^ bits).collect()
+    });
+    (0..NODES).for_each(|node| assert_eq!(cluster.node(node).refused(), [value(3)]));
+    cluster.put(3);
+    cluster.catch_up();
+    (0..NODES).for_each(|node| cluster.assert_repairs(node));
+}
+
+#[test]
+fn the_last_copy_of_a_value_that_the_others_have_given_up_must_match_the_hash_of_its_holder() {
+    let cluster = Cluster::filled();
+    for number in [0, 2] {
+        cluster.node(number).blobs.downgrade();
+        cluster.restart(number);
+        cluster.node(number).corrupt(value(3));
+        cluster.node(number).blobs.upgrade().unwrap();
+    }
+    cluster.node(1).is_lying = true;
+    cluster.node(0).collect();
+    assert_eq!(cluster.node(0).refused(), [value(3)]);
+    cluster.node(1).is_lying = false;
+    cluster.assert_repairs(0);
 }
 
 /// Node 0 has lost a slot, and node 1 cannot convert its file.
@@ -1073,7 +1152,12 @@ fn a_value_that_no_member_can_read_during_its_conversion_is_served_once_a_disk_r
     (0..NODES).for_each(|node| assert_eq!(cluster.node(node).collect().lost_values, 0));
     assert!(!cluster.node(0).refused().contains(&value(19)));
     cluster.node(0).disk.mend_sectors();
-    (0..NODES).for_each(|node| cluster.assert_repairs(node));
+    cluster.assert_repairs(0);
+    // The others have no hash, so they wait for a second member.
+    assert!(cluster.node(1).refused().contains(&value(3)));
+    assert_eq!(cluster.node(1).collect().lost_values, 0);
+    cluster.node(2).disk.mend_sectors();
+    [2, 1].into_iter().for_each(|node| cluster.assert_repairs(node));
 }
 
 #[test]
@@ -1155,6 +1239,23 @@ impl Cluster {
         self.node(1).is_lying = was_lying;
     }
 
+    /// Two nodes that have both lost a value's only hash refuse it. The third must still serve it.
+    fn put_again_what_one_member_alone_has(&mut self) {
+        assert_eq!(self.refused_alone(NODES - 1), []);
+        for node in [0, 1, 0, 1] {
+            self.node(node).scrub();
+            assert_eq!(self.node(node).collect().lost_values, 0);
+        }
+        let alone = [0, 1].map(|node| self.refused_alone(node));
+        for id in [0, 1].map(|node| self.node(node).refused()).concat() {
+            assert!(alone.iter().all(|it| it.contains(&id)), "two members have {id:?}");
+            let entry = &self.model.log[id.index.0 as usize - 1];
+            let effect = tidemark_kv::Effects::of(entry).next().unwrap().unwrap();
+            self.model.run(&put(effect.key, effect.content.unwrap().1)).unwrap();
+        }
+        self.catch_up();
+    }
+
     fn take_random_step(&mut self, harm: Harm) {
         let number = self.rng.usize(..NODES);
         match self.rng.u8(..20) {
@@ -1183,8 +1284,12 @@ impl Cluster {
 }
 
 /// Returns how many damaged files the nodes found in the end, and how many values were lost.
-fn simulate(seed: u64) -> (u64, usize) {
+fn simulate(seed: u64, have_rows_hashes: bool) -> (u64, usize) {
     let mut cluster = Cluster::new(seed);
+    for mut node in cluster.nodes.iter().map(Mutex::lock) {
+        node.tombstones.have_rows_hashes = have_rows_hashes;
+        node.snapshot.1.have_rows_hashes = have_rows_hashes;
+    }
     let harm = if seed.is_multiple_of(2) { Harm::Files } else { Harm::Values };
     cluster.node(1).is_lying = harm == Harm::Values && seed % 4 == 1;
     (0..300).for_each(|_| cluster.take_random_step(harm));
@@ -1192,6 +1297,9 @@ fn simulate(seed: u64) -> (u64, usize) {
     cluster.node(1).is_lying = false;
     cluster.set_reachable(&[0, 1, 2], true);
     cluster.catch_up();
+    if harm == Harm::Files && !have_rows_hashes {
+        cluster.put_again_what_one_member_alone_has();
+    }
     let lost = cluster.node(0).refused();
     assert!(lost.iter().all(|id| harm == Harm::Values && is_doomed(*id)), "{lost:?} had a copy");
     for node in [2, 1, 0, 2, 1, 0] {
@@ -1216,11 +1324,14 @@ fn simulate(seed: u64) -> (u64, usize) {
 #[test]
 fn no_interleaving_of_repairs_and_faults_loses_a_value_that_had_a_good_copy() {
     let seeds = std::env::var("REPAIR_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
-    let run = |seed| {
-        std::panic::catch_unwind(|| simulate(seed)).unwrap_or_else(|_| panic!("seed {seed}"))
-    };
-    let (found_files, lost): (Vec<_>, Vec<_>) = (0..seeds).map(run).unzip();
-    assert!(found_files.iter().sum::<u64>() > seeds && lost.iter().any(|lost| *lost > 0));
+    for have_rows_hashes in [true, false] {
+        let run = |seed| {
+            let outcome = std::panic::catch_unwind(|| simulate(seed, have_rows_hashes));
+            outcome.unwrap_or_else(|_| panic!("seed {seed}, with hashes: {have_rows_hashes}"))
+        };
+        let (found_files, lost): (Vec<_>, Vec<_>) = (0..seeds).map(run).unzip();
+        assert!(found_files.iter().sum::<u64>() > seeds && lost.iter().any(|lost| *lost > 0));
+    }
 }
 
 /// While a sector gives `EIO`, a salvage finds fewer entries in its segment, or none.
