@@ -1,4 +1,4 @@
-.PHONY: request-fuzz
+.PHONY: request-fuzz entry-fuzz
 
 FUZZ_SECONDS ?= 600
 
@@ -6,3 +6,7 @@ FUZZ_SECONDS ?= 600
 # `cargo install cargo-fuzz`.
 request-fuzz:
 	cd crates/server && cargo fuzz run --sanitizer none request -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
+
+# The payloads of entries.
+entry-fuzz:
+	cd crates/server && cargo fuzz run --sanitizer none entry -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)

@@ -20,7 +20,7 @@ pub use self::cluster_version::ClusterVersion;
 /// The messages between members, including those of a state transfer.
 pub const PEER: Format = Format::new("peer protocol", 10, [10, 10, 10]);
 /// The kinds of log entry, and the encoding of each kind's payload.
-pub const ENTRY: Format = Format::new("entry", 2, [5, 5, 5]);
+pub const ENTRY: Format = Format::new("entry", 2, [5, 5, 6]);
 /// The record that a node keeps beside its term and vote.
 pub const IDENTITY: Format = Format::new("identity", 1, [3, 3, 3]);
 /// The state directory, whose files are also what a state transfer and a backup carry. It rises with every

@@ -56,7 +56,7 @@ pub use commands::compact::{COMPACTED_KEY, compacted_in};
 pub use commands::{Command, Compacted, GetCompacted, ReleaseSpans, lease, sweep, users};
 pub use context::{Context, LeaderTime};
 pub use entry::frame::written_at;
-pub use entry::{Effects, UnreadableEffects, has_corrupt_body};
+pub use entry::{Effects, Integrity, UnreadableEffects, has_corrupt_effects};
 pub use entry::{kind, link};
 pub use evaluate::past::Past;
 pub use evaluate::{read, read_within};

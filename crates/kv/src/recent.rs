@@ -115,7 +115,7 @@ impl RecentRows {
     }
 
     /// Adds all of each entry's effects, or none, and returns how many entries it has added. An entry of
-    /// an old version is left to the store.
+    /// an old version is left to the store. So is one that fails its hash, which the store then reads from the log.
     fn add_while_they_fit(&mut self, entries: &[Entry]) -> usize {
         let Self { changes, through, bytes_max, .. } = self;
         let mut rows = self.rows.add();

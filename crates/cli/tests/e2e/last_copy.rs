@@ -440,14 +440,20 @@ async fn a_flipped_bit_in_a_sealed_segment_costs_a_recovery_no_write() {
     assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
 }
 
+/// The log's checksum cannot see its own polynomial.
+const POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+
 /// Changes many bits of a write in the log of `node`, so that its checksum is that of one flipped bit.
 fn mimic_one_flipped_bit(node: &Node, cluster: &Cluster, key: &str) {
-    // The checksum cannot see its own polynomial, so it sees only the last of these bits.
-    const DAMAGE: [u8; 6] = [0xf1, 0x76, 0xec, 0x05, 0x01, 0x01];
+    damage_value(node, cluster, key, &[&POLYNOMIAL[..], &[1]].concat());
+}
+
+/// Flips these bits at the start of a value in the log of `node`.
+fn damage_value(node: &Node, cluster: &Cluster, key: &str, damage: &[u8]) {
     let value = &cluster.acknowledged[key].1;
     for (file, offset) in files_with(&node.data_dir.join("log"), &value[..32]) {
         let file = fs::File::options().write(true).open(file).unwrap();
-        let damaged: Vec<u8> = value.iter().zip(DAMAGE).map(|(byte, bits)| byte ^ bits).collect();
+        let damaged: Vec<u8> = value.iter().zip(damage).map(|(byte, bits)| byte ^ bits).collect();
         file.write_all_at(&damaged, offset).unwrap();
     }
 }
@@ -481,6 +487,32 @@ async fn a_recovery_corrects_a_bit_in_a_long_value_of_the_last_entry() {
     flip_a_bit(&file, offset);
     let preview = make_seed(&new.nodes[0]).await;
     assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
+}
+
+/// No later entry has the hash of this one, so its own must prove the correction.
+#[tokio::test]
+async fn a_recovery_corrects_a_bit_in_a_short_value_or_a_key_of_the_last_entry() {
+    let old = killed_survivor(100).await;
+    for bytes in [&old.acknowledged["key/000039"].1[..32], b"key/000039"] {
+        let mut new = with_copy_of(&old).await;
+        let (file, offset) = files_with(&new.nodes[0].data_dir.join("log"), bytes).remove(0);
+        flip_a_bit(&file, offset);
+        let preview = make_seed(&new.nodes[0]).await;
+        assert_eq!(unserved(&mut new, &old, &preview).await, [""; 0], "{preview}");
+    }
+}
+
+/// The checksum cannot see this damage, just as if the memory had done it before the entry was written.
+#[tokio::test]
+async fn a_recovery_takes_no_entry_that_fails_its_own_hash_under_a_sound_checksum() {
+    for value_bytes in [100, 1000] {
+        let old = killed_survivor(value_bytes).await;
+        let mut new = with_copy_of(&old).await;
+        damage_value(&new.nodes[0], &old, "key/000039", &POLYNOMIAL);
+        let preview = make_seed(&new.nodes[0]).await;
+        assert_eq!(unserved(&mut new, &old, &preview).await, ["key/000039"], "{preview}");
+        assert_says(&preview, "--accept-loss --after ");
+    }
 }
 
 /// The damaged entry is the log's last, or the one after it cannot be read.
@@ -824,12 +856,7 @@ async fn a_recovery_takes_values_from_behind_the_record_that_ends_its_log() {
 async fn a_node_repairs_its_values_from_a_log_that_ends_behind_its_state() {
     let mut old = survivor_with_a_cut_log().await;
     old.start_all().await;
-    let emptied = old.nodes[0].data_dir.join("log/emptied");
-    eventually("the end of the old log", async || {
-        let left = emptied.read_dir().map_or(0, Iterator::count);
-        if left == 0 { Ok(()) } else { Err(left) }
-    })
-    .await;
+    crate::repair::await_no_emptied_log(&old.nodes[0]).await;
     old.assert_nothing_is_lost().await;
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_kv::{Effects, has_corrupt_body};
+use tidemark_kv::{Effects, has_corrupt_effects};
 use tidemark_log::{Entry, Error, Index, Reader};
 
 use super::changes::Changes;
@@ -75,7 +75,7 @@ impl Wanted {
         let mut events = Events::with_capacity(payload_bytes(entries) + 64 * entries.len());
         let mut clears = Vec::new();
         for entry in entries {
-            if has_corrupt_body(entry.kind, &entry.payload) {
+            if has_corrupt_effects(entry.kind, &entry.payload) {
                 return Err(unreadable(format!("entry {} fails its hashes", entry.index)));
             }
             let mut begun = Vec::new();

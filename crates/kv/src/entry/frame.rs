@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use prost::encoding::decode_varint;
 use tidemark_formats::{ClusterVersion, ENTRY, made_up};
+
+use crate::RECEIPT_REPLY_BYTES_MAX;
 
 /// A receipt that has a reply. Lower tags begin the effects of versions 2 to 4.
 pub(crate) const RECEIPT: u8 = 5;
@@ -13,9 +15,14 @@ pub(crate) const BARE_RECEIPT: u8 = 6;
 /// A link. No membership begins with this either.
 pub(crate) const LINK: u8 = 7;
 /// The list of effects of version 5.
-pub(crate) const LIST: u8 = 8;
+const UNHASHED_LIST: u8 = 8;
+/// The list of version 6, with its hash. No flipped bit makes another tag of this, and so turns the hash off.
+pub(crate) const LIST: u8 = 0x30;
 /// The same list in the [made-up](made_up) version.
 const MADE_UP_LIST: u8 = 0x7f;
+
+/// The first version of the format whose lists have a hash.
+const FIRST_HASHED_VERSION: u32 = 6;
 
 /// How an entry's effects are encoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +31,8 @@ pub(crate) enum Version {
     /// reported when its effects are read.
     Old,
     Five,
+    /// As in version 5, with this hash of the list.
+    Six(u64),
 }
 
 /// Where the effects lie in a payload. The head ends with them, and the body is the rest.
@@ -35,27 +44,57 @@ pub(crate) struct Frame {
 impl Frame {
     pub fn of(payload: &[u8]) -> Self {
         let effects = without_link_and_receipt(payload);
-        if let [tag, rest @ ..] = effects
-            && (*tag == LIST || (made_up::IS_BUILT && *tag == MADE_UP_LIST))
-            && let Some((len, rest)) = rest.split_first_chunk()
-            && let Some(body) = rest.get(u32::from_le_bytes(*len) as usize..)
-        {
-            let list = payload.len() - rest.len()..payload.len() - body.len();
-            return Self { version: Version::Five, list };
-        }
-        Self { version: Version::Old, list: payload.len() - effects.len()..payload.len() }
+        let Some((version, len, rest)) = split_prefix(effects) else {
+            let list = payload.len() - effects.len()..payload.len();
+            return Self { version: Version::Old, list };
+        };
+        let start = payload.len() - rest.len();
+        Self { version, list: start..start + len }
     }
 }
 
+/// Splits bytes that begin with a whole list into its version, its length, and all that follows those.
+#[inline]
+fn split_prefix(bytes: &[u8]) -> Option<(Version, usize, &[u8])> {
+    let (&tag, mut rest) = bytes.split_first()?;
+    let len = rest.try_get_u32_le().ok()? as usize;
+    let version = if tag == LIST || (made_up::IS_BUILT && tag == MADE_UP_LIST) {
+        Version::Six(rest.try_get_u64_le().ok()?)
+    } else {
+        (tag == UNHASHED_LIST).then_some(Version::Five)?
+    };
+    (len <= rest.len()).then_some((version, len, rest))
+}
+
+/// Each list of version 6 that could begin where a link and a receipt may end, with the hash that it should have.
+pub(crate) fn possible_lists(payload: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    // A link and a receipt have under 32 bytes besides the reply.
+    let starts = 0..payload.len().min(RECEIPT_REPLY_BYTES_MAX + 32);
+    starts.filter_map(|start| match split_prefix(&payload[start..])? {
+        (Version::Six(hash), len, rest) => Some((hash, &rest[..len])),
+        _ => None,
+    })
+}
+
 /// The payload of a write, as the leader of a cluster of that version proposes it.
+///
+/// Every write is encoded in the newest version, so no worker needs to know the cluster's. Until an upgrade is
+/// finished, that costs one copy here.
 #[inline]
 pub fn written_at(cluster: ClusterVersion, payload: Bytes) -> Bytes {
-    if !made_up::is_in(ENTRY, ENTRY.written_at(cluster)) {
+    let version = ENTRY.written_at(cluster);
+    if version >= FIRST_HASHED_VERSION && !made_up::is_in(ENTRY, version) {
         return payload;
     }
-    let (start, list) = payload.split_at(payload.len() - without_link_and_receipt(&payload).len());
-    match list {
-        [LIST, rest @ ..] => [start, &[MADE_UP_LIST], rest].concat().into(),
+    let (start, effects) =
+        payload.split_at(payload.len() - without_link_and_receipt(&payload).len());
+    match split_prefix(effects) {
+        Some((Version::Six(_), ..)) if made_up::is_in(ENTRY, version) => {
+            [start, &[MADE_UP_LIST], &effects[1..]].concat().into()
+        }
+        Some((Version::Six(_), len, rest)) => {
+            [start, &[UNHASHED_LIST], &(len as u32).to_le_bytes(), rest].concat().into()
+        }
         _ => payload,
     }
 }

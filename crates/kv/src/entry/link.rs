@@ -9,7 +9,7 @@
 //! link, and neither has one whose leader could not read the entry before it.
 //!
 //! The hash reads only the entry's head, which has the hash of each key and value in its body. Whether the
-//! body agrees with those is for [`has_corrupt_body`](crate::has_corrupt_body) to say.
+//! body agrees with those is for [`has_corrupt_effects`](crate::has_corrupt_effects) to say.
 
 use bytes::{BufMut, Bytes};
 use tidemark_log::Entry;

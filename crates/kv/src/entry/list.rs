@@ -1,4 +1,4 @@
-//! Encodes and decodes the list of effects, in version 5 of the entry format.
+//! Encodes and decodes the list of effects, in versions 5 and 6 of the entry format.
 //!
 //! ```text
 //! list     = effect*
@@ -19,7 +19,7 @@
 //! A put's `mod_revision` is the entry's index, and an `index` or a `create_revision` of 0 stands for
 //! that too. So a list can be encoded before its place in the log is known.
 
-use std::ops::Deref;
+use std::ops::{Deref, DerefMut};
 
 use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{encode_varint, encoded_len_varint};
@@ -43,10 +43,10 @@ const HAD_LEASE: u8 = 1;
 const WAS_HIDDEN: u8 = 1 << 1;
 const WAS_RENUMBERED: u8 = 1 << 2;
 
-/// The tag and the length that precede a list.
-const PREFIX_BYTES: usize = 1 + size_of::<u32>();
+/// The tag, the length and the hash that precede a list.
+const PREFIX_BYTES: usize = 1 + size_of::<u32>() + size_of::<u64>();
 
-/// The hash of a key or a value in the body. It has no seed, so any node can make it at any time.
+/// The hash of a list, or of a key or a value in the body. It has no seed, so any node can make it at any time.
 pub(crate) fn hash_of(bytes: &[u8]) -> u64 {
     xxh3_64(bytes)
 }
@@ -98,10 +98,14 @@ impl<'a, B: Deref<Target = [u8]>> Encoder<'a, B> {
     }
 
     /// Appends the list and the body. Each long value is hashed once and copied once.
-    pub fn encode(&self, out: &mut impl BufMut) {
+    pub fn encode(&self, out: &mut (impl BufMut + DerefMut<Target = [u8]>)) {
         out.put_u8(LIST);
         out.put_u32_le(self.list_len as u32);
+        let hash_at = out.len();
+        out.put_u64_le(0);
         self.put_list(out);
+        let (hash, list) = out[hash_at..].split_at_mut(size_of::<u64>());
+        hash.copy_from_slice(&hash_of(list).to_le_bytes());
         for Effect { key, content, .. } in self.effects {
             let value = content.as_ref().map(|(_, value)| value);
             for bytes in std::iter::once(key).chain(value).filter(|it| self.form.has_in_body(it)) {

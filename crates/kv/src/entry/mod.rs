@@ -2,12 +2,15 @@
 //!
 //! ```text
 //! payload = head body
-//! head    = link? receipt? 0x08 length list       `length` is that of the list, in 4 bytes
+//! head    = link? receipt? 0x30 length hash list       the list's length in 4 bytes, and its XXH3 in 8
 //! ```
 //!
 //! The *head* is what the leader decides: the [link](crate::entry::link), the [receipt](crate::Receipt) of a
 //! forwarded write, and the *list* of effects. The *body* is the client's bytes. The list names each long
 //! key or value by its place in the body and by its hash, so the head alone identifies the entry.
+//!
+//! Whoever encodes the list hashes it, so an entry proves its own effects. That `hash` leaves out the link and the
+//! receipt, which the driver adds once the index is known. Version 5 has the tag 0x08, and no `hash`.
 //!
 //! Nothing in the body depends on the state, the index or the leader, and it has no structure of its
 //! own. So it can be any parts of the call, just as the receiving node has laid them out and hashed them.
@@ -73,6 +76,18 @@ impl Effects {
         Self { next, payload, rest, version, is_unknown: false }
     }
 
+    /// The value that the effect with this `ordinal` sets, unless that value or the list fails its hash.
+    pub fn intact_value(mut self, ordinal: u32) -> Option<Bytes> {
+        if self.version == Version::Old {
+            let (_, value) = self.nth(ordinal as usize)?.ok()?.content?;
+            return (!hides_hashed_list(&self.payload)).then_some(value);
+        }
+        let (place, _) = placed_effects(&self.payload).nth(ordinal as usize)??;
+        let (effect, hash) = place.effect_and_hash_in(self.next.index, &self.payload);
+        let (_, value) = effect.content?;
+        hash.is_none_or(|hash| hash == hash_of(value)).then(|| self.payload.slice_ref(value))
+    }
+
     /// Those that change the clients' keys, and any error.
     pub fn on_keys(self) -> impl Iterator<Item = Result<Effect, UnreadableEffects>> {
         self.filter(|effect| !effect.as_ref().is_ok_and(|it| it.table != Table::Keys))
@@ -131,7 +146,9 @@ impl Iterator for Effects {
         let (mut rest, body) = (&payload[self.rest.clone()], &payload[self.rest.end..]);
         let effect = match self.version {
             Version::Old => old::take_effect(&mut rest, payload, id),
-            Version::Five => list::take_effect(&mut rest, body, id, |it, _| payload.slice_ref(it)),
+            Version::Five | Version::Six(_) => {
+                list::take_effect(&mut rest, body, id, |it, _| payload.slice_ref(it))
+            }
         };
         self.rest.start = self.rest.end - if effect.is_some() { rest.len() } else { 0 };
         self.next.ordinal += 1;
@@ -160,16 +177,31 @@ impl Place {
     pub fn effect_and_hash_in(self, index: Index, payload: &[u8]) -> (Effect<&[u8]>, Option<u64>) {
         let (list, id) = (Frame::of(payload).list, ValueId { index, ordinal: self.ordinal });
         let from = &payload[list.start + self.offset as usize..list.end];
-        let (mut rest, mut last_hash) = (from, None);
-        let effect = list::take_effect(&mut rest, &payload[list.end..], id, |bytes, hash| {
-            last_hash = hash;
-            bytes
-        });
-        let effect = effect.filter(|_| check_between(from, rest) == self.check);
-        let effect = effect.expect("a row is corrupt in memory: start the node again");
-        let value_hash = effect.content.and(last_hash);
-        (effect, value_hash)
+        let mut rest = from;
+        let found = take_with_intact_key(&mut rest, &payload[list.end..], id);
+        let found = found.filter(|_| check_between(from, rest) == self.check);
+        found.expect("a row is corrupt in memory: start the node again")
     }
+}
+
+/// Takes an effect, with the hash of its value if that lies in the body, unless its key lies there and fails its own.
+///
+/// A bit flips in a long key. A search would pass over that row, and show the one that it has replaced.
+#[inline]
+fn take_with_intact_key<'a>(
+    rest: &mut &'a [u8],
+    body: &'a [u8],
+    id: ValueId,
+) -> Option<(Effect<&'a [u8]>, Option<u64>)> {
+    let (mut first_hash, mut last_hash) = (None, None);
+    let effect = list::take_effect(rest, body, id, |bytes, hash| {
+        first_hash.get_or_insert(hash);
+        last_hash = hash;
+        bytes
+    })?;
+    let value_hash = effect.content.and(last_hash);
+    let is_intact = first_hash.flatten().is_none_or(|hash| hash == hash_of(effect.key));
+    is_intact.then_some((effect, value_hash))
 }
 
 /// A hash of the bytes that were taken `from` a list, of which `rest` is left.
@@ -178,44 +210,86 @@ fn check_between(from: &[u8], rest: &[u8]) -> u32 {
 }
 
 /// Each effect in a payload, with its place, as if its entry had the index 0. They end with `None` if one
-/// is unreadable, or of an old version.
+/// is unreadable or of an old version, or if the list or a key fails its hash.
 pub(crate) fn placed_effects(
     payload: &[u8],
 ) -> impl Iterator<Item = Option<(Place, Effect<&[u8]>)>> {
     let Frame { version, list } = Frame::of(payload);
     let (body, len, mut rest) = (&payload[list.end..], list.len(), &payload[list]);
+    let is_usable = version != Version::Old && !fails_hash(version, rest);
     (0..).map_while(move |ordinal| {
         rest.first()?;
         let (from, id) = (rest, ValueId { index: Index(0), ordinal });
-        let effect = list::take_effect(&mut rest, body, id, |it, _| it);
+        let effect = take_with_intact_key(&mut rest, body, id);
         let offset = (len - from.len()) as u32;
         let place = Place { offset, ordinal, check: check_between(from, rest) };
-        let effect = effect.filter(|_| version == Version::Five);
+        let effect = effect.filter(|_| is_usable);
         if effect.is_none() {
             rest = &[];
         }
-        Some(effect.map(|effect| (place, effect)))
+        Some(effect.map(|(effect, _)| (place, effect)))
     })
 }
 
-/// Whether an entry's body lacks some key or value that its head names, or has other bytes in its place.
+fn fails_hash(version: Version, list: &[u8]) -> bool {
+    matches!(version, Version::Six(hash) if hash != hash_of(list))
+}
+
+/// Whether a payload that looks like one of an old version is one of version 6, with a damaged link or receipt.
 ///
-/// A link covers only the head. So whoever takes an entry on the word of a link, or from another node,
-/// asks this too. It is the only pass over the body that identifying an entry needs.
-pub fn has_corrupt_body(kind: u8, payload: &[u8]) -> bool {
-    let Frame { version, list } = Frame::of(payload);
-    if kind != kind::EFFECTS || version == Version::Old {
-        return false;
-    }
-    let (body, mut rest, mut is_corrupt) = (&payload[list.end..], &payload[list], false);
-    let mut check = |bytes: &[u8], hash: Option<u64>| {
-        is_corrupt |= hash.is_some_and(|hash| hash != list::hash_of(bytes));
-    };
-    let id = ValueId { index: Index(0), ordinal: 0 };
-    while !rest.is_empty() {
-        if list::take_effect(&mut rest, body, id, &mut check).is_none() {
-            return true;
+/// One bit flips in the tag of a link, and makes it that of an old put. The rest may happen to decode as one.
+fn hides_hashed_list(payload: &[u8]) -> bool {
+    frame::possible_lists(payload).any(|(hash, list)| hash == hash_of(list))
+}
+
+/// What an entry's own hashes say of its effects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Integrity {
+    /// Hashes cover every byte of them, and all match.
+    Proved,
+    /// No hash fails, but the entry is of a kind or a version in which some bytes have none.
+    Unproved,
+    /// A hash fails.
+    Corrupt,
+    /// The list fails no hash, but cannot be decoded, or names bytes that the body lacks.
+    Undecodable,
+}
+
+impl Integrity {
+    /// Checks a payload. This is the only pass over the body that identifying an entry needs.
+    pub fn of(kind: u8, payload: &[u8]) -> Self {
+        let Frame { version, list } = Frame::of(payload);
+        if kind != kind::EFFECTS {
+            return Self::Unproved;
+        }
+        if version == Version::Old {
+            return if hides_hashed_list(payload) { Self::Corrupt } else { Self::Unproved };
+        }
+        let (body, mut rest, mut is_corrupt) = (&payload[list.end..], &payload[list], false);
+        if fails_hash(version, rest) {
+            return Self::Corrupt;
+        }
+        let mut check = |bytes: &[u8], hash: Option<u64>| {
+            is_corrupt |= hash.is_some_and(|hash| hash != hash_of(bytes));
+        };
+        let id = ValueId { index: Index(0), ordinal: 0 };
+        while !rest.is_empty() {
+            if list::take_effect(&mut rest, body, id, &mut check).is_none() {
+                return Self::Undecodable;
+            }
+        }
+        match version {
+            _ if is_corrupt => Self::Corrupt,
+            Version::Six(_) => Self::Proved,
+            Version::Old | Version::Five => Self::Unproved,
         }
     }
-    is_corrupt
+}
+
+/// Whether an entry's list fails its hash, or its body lacks some key or value that the list names.
+///
+/// A link covers only the head, and the newest entry has none. So whoever takes an entry on the word of a link, from
+/// another node or from memory asks this too.
+pub fn has_corrupt_effects(kind: u8, payload: &[u8]) -> bool {
+    matches!(Integrity::of(kind, payload), Integrity::Corrupt | Integrity::Undecodable)
 }

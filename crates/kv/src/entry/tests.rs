@@ -1,10 +1,12 @@
 //! The bytes of an entry, in each version, and what its hashes cover.
 
 use bytes::Bytes;
+use tidemark_formats::ClusterVersion;
 use tidemark_log::{Entry, Index, Position, Term};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Effects, Encoder, has_corrupt_body};
+use super::frame::written_at;
+use super::{Effects, Encoder, Integrity, has_corrupt_effects, placed_effects};
 use crate::entry::{kind, link};
 use crate::{Effect, Meta, Previous, Progress, Receipt, Table, ValueId, writes_of};
 
@@ -94,12 +96,54 @@ fn sample_payload() -> Bytes {
 fn version_5_keeps_its_bytes_and_its_hashes() {
     let (effects, lists): (Vec<_>, Vec<_>) = samples().into_iter().unzip();
     let payload = framed(&lists.concat(), &LONG.repeat(2));
-    let entry = entry(sample_payload());
+    let entry = entry(written_at(ClusterVersion::SECOND, sample_payload()));
+    assert_eq!(Integrity::of(entry.kind, &entry.payload), Integrity::Unproved);
     assert_eq!(link::hash_of(&entry), 15_632_778_576_285_489_530);
     assert_eq!(running_hash(&entry), 11_071_915_838_243_866_271);
-    assert_eq!(encode(&effects), payload);
+    assert_eq!(written_at(ClusterVersion::SECOND, encode(&effects)), payload);
     assert_eq!(decode(payload), Some(effects));
     assert_eq!(Table::ALL.map(|table| table as u8), [0, 1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn version_6_keeps_its_bytes() {
+    let (effects, lists): (Vec<_>, Vec<_>) = samples().into_iter().unzip();
+    let list = lists.concat();
+    let (len, hash) = ((list.len() as u32).to_le_bytes(), xxh3_64(&list).to_le_bytes());
+    let payload = [&[0x30], &len[..], &hash, &list, &LONG.repeat(2)].concat();
+    assert_eq!(written_at(ClusterVersion::THIRD, encode(&effects)), payload);
+    assert_eq!(Integrity::of(kind::EFFECTS, &sample_payload()), Integrity::Proved);
+    assert_eq!(decode(payload), Some(effects));
+}
+
+/// Whatever passes for intact must have the effects that were encoded. `SEEDS` runs of damage each change a few bytes.
+#[test]
+fn no_damage_makes_other_effects_of_version_6() {
+    const SEEDS: u64 = 20_000;
+    let (good, effects) = (sample_payload(), decode(sample_payload()).unwrap());
+    let flipped = (0..8 * good.len()).map(|bit| vec![(bit / 8, 1 << (bit % 8))]);
+    let random = (0..SEEDS).map(fastrand::Rng::with_seed).map(|mut rng| {
+        (0..rng.usize(2..6)).map(|_| (rng.usize(..good.len()), rng.u8(1..))).collect()
+    });
+    for damage in flipped.chain(random) {
+        let mut payload = good.to_vec();
+        for (at, bits) in &damage {
+            payload[*at] ^= bits;
+        }
+        let (bad, is_one_bit) = (entry(payload.clone()), damage.len() == 1);
+        let is_believed = match Integrity::of(bad.kind, &payload) {
+            Integrity::Proved => true,
+            Integrity::Unproved => is_one_bit && decode(payload.clone()).is_some(),
+            Integrity::Corrupt | Integrity::Undecodable => false,
+        };
+        assert!(!is_believed || decode(payload.clone()).as_ref() == Some(&effects), "{damage:?}");
+        if is_one_bit {
+            let placed = placed_effects(&payload).flatten().zip(&effects);
+            placed.for_each(|((_, found), it)| assert_eq!(found.key, it.key, "{damage:?}"));
+            let value = Effects::of(&bad).intact_value(0);
+            assert!(value.is_none_or(|it| it == LONG), "{damage:?}");
+        }
+    }
 }
 
 #[test]
@@ -113,14 +157,14 @@ fn versions_2_to_4_are_decoded_and_hashed_whole() {
         assert_eq!(link::hash_of(&entry), xxh3_64_with_seed(&entry.payload, 1));
         let seed = xxh3_64([7, 300, 2, 1].map(u64::to_le_bytes).as_flattened());
         assert_eq!(running_hash(&entry), xxh3_64_with_seed(&entry.payload, seed));
-        assert!(!has_corrupt_body(entry.kind, &entry.payload));
+        assert!(!has_corrupt_effects(entry.kind, &entry.payload));
     }
 }
 
 #[test]
 fn a_flipped_bit_changes_the_running_hash_and_either_the_link_or_the_verdict_on_the_body() {
     let good = entry(sample_payload());
-    assert!(!has_corrupt_body(good.kind, &good.payload));
+    assert!(!has_corrupt_effects(good.kind, &good.payload));
     let head_len = good.payload.len() - 2 * LONG.len();
     for bit in 0..8 * good.payload.len() {
         let mut payload = good.payload.to_vec();
@@ -128,7 +172,7 @@ fn a_flipped_bit_changes_the_running_hash_and_either_the_link_or_the_verdict_on_
         let (bad, is_in_body) = (entry(payload), bit / 8 >= head_len);
         assert_ne!(running_hash(&bad), running_hash(&good), "bit {bit}");
         assert_eq!(link::hash_of(&bad) == link::hash_of(&good), is_in_body, "bit {bit}");
-        assert!(has_corrupt_body(bad.kind, &bad.payload) || !is_in_body, "bit {bit}");
+        assert!(has_corrupt_effects(bad.kind, &bad.payload) || !is_in_body, "bit {bit}");
     }
 }
 
@@ -138,7 +182,7 @@ fn no_part_of_a_payload_passes_for_an_entry() {
     for len in 1..payload.len() {
         assert_eq!(decode(payload.slice(..len)), None, "{len} bytes");
     }
-    assert!(has_corrupt_body(kind::EFFECTS, &payload[..payload.len() - 1]));
+    assert!(has_corrupt_effects(kind::EFFECTS, &payload[..payload.len() - 1]));
 }
 
 #[test]
@@ -162,7 +206,7 @@ fn a_body_may_be_a_whole_call_in_any_layout() {
     let key_hash = xxh3_64(b"slot/7").to_le_bytes();
     let list = [&[0x0d, 6, 147, 1][..], &key_hash, &[129, 1, 8], &LONG_HASH, &[0, 1]].concat();
     let payload = framed(&list, &call);
-    assert!(!has_corrupt_body(kind::EFFECTS, &payload));
+    assert!(!has_corrupt_effects(kind::EFFECTS, &payload));
     assert_eq!(decode(payload), Some(vec![create(b"slot/7", LONG, 0)]));
 }
 
@@ -175,7 +219,7 @@ fn keys_and_values_of_any_length_are_read_back_and_long_ones_leave_the_head_smal
         let effects = vec![create(&key, &value, 0), row];
         let payload = encode(&effects);
         assert_eq!(payload.len(), Encoder::new(&effects, INDEX, usize::MAX).unwrap().encoded_len());
-        assert!(super::frame::head_of(kind::EFFECTS, &payload).len() < 550);
+        assert!(super::frame::head_of(kind::EFFECTS, &payload).len() < 558);
         assert!(decode(payload) == Some(effects), "{key_len} and {value_len} bytes");
     }
 }

@@ -43,7 +43,7 @@ pub(crate) struct Change {
 }
 
 /// The changes in a payload of effects, with or without its heading. They end with `None` unless it is
-/// readable, and of the present version.
+/// readable and intact, and has a list.
 pub(crate) fn try_changes_in(payload: &[u8]) -> impl Iterator<Item = Option<Change>> {
     entry::placed_effects(payload).map(|found| {
         let (place, Effect { table, key, .. }) = found?;

@@ -111,7 +111,8 @@ impl Run {
         let mut rows = Vec::with_capacity(self.entries.len());
         for entry in &self.entries {
             for placed in placed_effects(&entry.payload) {
-                let (place, Effect { table, .. }) = placed.expect("it was decoded before");
+                let (place, Effect { table, .. }) =
+                    placed.expect("a row is corrupt in memory: start the node again");
                 let (key, latest) = entry.found_at(place).shared();
                 rows.push(Change { table, key, latest });
             }

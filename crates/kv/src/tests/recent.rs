@@ -127,9 +127,29 @@ fn a_short_value_that_is_corrupted_while_it_is_a_recent_row_is_not_served() {
     assert!(panic.downcast_ref::<String>().unwrap().contains("corrupt in memory"));
 }
 
-/// A known issue. A short value gets a hash only as it enters the recent rows, and here its bit flips before that.
+/// The bit flips before the entry reaches the recent rows. A read must then wait for the store.
+fn assert_left_to_the_store(key: &[u8], flipped: &[u8]) {
+    let (mut serial, mut recent) =
+        (Serial::default(), RecentRows::new(tidemark_log::Index(0), 1 << 20));
+    serial.run(&put(key.to_vec(), "alice")).unwrap();
+    let payload = &serial.log[0].payload;
+    crate::testing::flip_in_memory(
+        payload.windows(flipped.len()).find(|it| *it == flipped).unwrap(),
+    );
+    recent.note_policy(tidemark_log::Index(0), serial.state.policy().clone());
+    recent.extend(&serial.log);
+    assert_eq!(recent.shown().0, 0, "a wrong value");
+    let request = Request::Range(RangeRequest { key: key.to_vec().into(), ..Default::default() });
+    assert!(recent.patch_for(&request).alone(usize::MAX).is_none(), "a wrong value");
+}
+
 #[test]
-#[should_panic(expected = "a wrong value")]
 fn a_short_value_that_the_memory_has_corrupted_is_not_served() {
-    read_from_bad_memory(100);
+    assert_left_to_the_store(b"key", b"alice");
+}
+
+#[test]
+fn a_key_that_the_memory_has_corrupted_hides_no_row() {
+    assert_left_to_the_store(b"key", b"key");
+    assert_left_to_the_store(&[7; 200], &[7; 200]);
 }

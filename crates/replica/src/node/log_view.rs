@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
-use tidemark_kv::{has_corrupt_body, link};
+use tidemark_kv::{has_corrupt_effects, link};
 use tidemark_log::{Entry, Index, Position, Terms};
 
 use crate::node::durability::weight;
@@ -109,7 +109,7 @@ impl LogView {
         let (next, hash) = (entry.index + 1, self.hash(entry.index).ok().flatten());
         let hash = hash.or_else(|| link::split(&self.recent(next, next).next()?.payload).0);
         hash.is_some_and(|hash| hash != link::hash_of(entry))
-            || has_corrupt_body(entry.kind, &entry.payload)
+            || has_corrupt_effects(entry.kind, &entry.payload)
     }
 
     pub fn tick(&mut self) {

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use serde::{Deserialize, Serialize};
-use tidemark_kv::has_corrupt_body;
+use tidemark_kv::has_corrupt_effects;
 use tidemark_log::{Index, Position, Term};
 
 use super::carry::{Carries, WireError, wire_struct};
@@ -244,8 +244,8 @@ impl RaftHeader {
             if term < last.term || term.0 > self.term || term.0 == 0 {
                 return Err(WireError("an entry's term is out of order"));
             }
-            if has_corrupt_body(kind, &payload) {
-                return Err(WireError("a key or a value in an entry fails its hash"));
+            if has_corrupt_effects(kind, &payload) {
+                return Err(WireError("an entry's effects fail their hash"));
             }
             last = Position { term, index: last.index + 1 };
             entries.push(raft_entry(last, kind, payload));

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use tidemark_kv::{has_corrupt_body, kind, link};
+use tidemark_kv::{has_corrupt_effects, kind, link};
 use tidemark_log::{Entry, Index, Position};
 
 /// A tail with gaps.
@@ -78,7 +78,7 @@ impl Proof {
         };
         has_right_term
             && link::split(&next.payload).0 == Some(link::hash_of(entry))
-            && !has_corrupt_body(entry.kind, &entry.payload)
+            && !has_corrupt_effects(entry.kind, &entry.payload)
     }
 
     /// The whole tail, unless it has a gap or does not continue the log.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidemark_kv::has_corrupt_body;
+use tidemark_kv::has_corrupt_effects;
 use tidemark_log::{Entry, Position};
 use tidemark_store::{StateReply, StateRequest};
 use tokio::time::timeout;
@@ -28,7 +28,8 @@ pub(crate) async fn fetch(handshake: &Handshake, base: Position) -> io::Result<O
         timeout(WAIT_MAX, Link::new(member, Purpose::Values).call(handshake, request)).await?
     };
     let mut replies: FuturesUnordered<_> = partners.into_iter().map(ask).collect();
-    let is_wanted = |it: &Entry| it.position() == base && !has_corrupt_body(it.kind, &it.payload);
+    let is_wanted =
+        |it: &Entry| it.position() == base && !has_corrupt_effects(it.kind, &it.payload);
     let mut outcome = None;
     while let Some(reply) = replies.next().await {
         match reply {

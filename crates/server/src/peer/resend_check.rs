@@ -6,7 +6,7 @@
 use std::io;
 
 use tidemark_core::PeerMessage;
-use tidemark_kv::has_corrupt_body;
+use tidemark_kv::has_corrupt_effects;
 
 /// This is several of the largest appends.
 const CHECKED_BYTES_MAX: usize = 8 << 20;
@@ -30,7 +30,7 @@ impl ResendCheck {
         {
             message.for_each_entry(|_, kind, payload| {
                 self.checked_bytes += payload.len();
-                is_corrupt |= has_corrupt_body(kind, payload);
+                is_corrupt |= has_corrupt_effects(kind, payload);
             });
         }
         if is_corrupt { Err(io::Error::other(CorruptEntry)) } else { Ok(()) }

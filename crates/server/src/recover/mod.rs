@@ -16,6 +16,7 @@
 pub(crate) mod clock;
 pub mod local_backup;
 mod origin;
+mod proof;
 mod remains;
 pub mod restore;
 

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tidemark_kv::auth::Policy;
 use tidemark_kv::lease::quarantine_ends_in;
-use tidemark_kv::{Effects, Quarantine, Table, has_corrupt_body, kind, link};
+use tidemark_kv::{Effects, Quarantine, Table, kind};
 use tidemark_log::{
     Config, Entry, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
@@ -34,6 +34,7 @@ use tidemark_store::{
 };
 
 use super::origin::{Origin, OwnCluster, has_row_of_another_history};
+use super::proof::{intact_entries, is_vouched_for};
 use crate::error::NodeError;
 
 /// How much of the log is read, or applied, at a time.
@@ -236,7 +237,7 @@ impl Remains {
         let continues =
             terms.term(self.kept.index) == Some(self.kept.term) && !self.contradicts(reader)?;
         while continues && self.kept.index < terms.last().index {
-            match reader.entries(self.kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
+            match intact_entries(reader, self.kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
                 Ok(entries) => {
                     on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
                     for effect in entries.iter().flat_map(Effects::of).flatten() {
@@ -518,35 +519,6 @@ fn kept_entries<'a>(
             reader.entries(next, later.first().map_or(last, |it| it.after), APPLY_BYTES_MAX);
         Some(entries.inspect(|entries| next = next + entries.len() as u64))
     })
-}
-
-/// Whether a hash proves the entry that `salvage` has made of the bad record at `index`, and has written to `log`.
-///
-/// A sector of a 256 KiB entry turns to noise. Once in 2,000 times its checksum is then that of one flipped
-/// bit. If that correction were believed, the noise would be served as a part of the value. Only the next entry's
-/// link can tell the two apart, or the hash of the long key or value that has the bit.
-fn is_vouched_for(
-    salvage: &Salvage,
-    log: &Inspection,
-    index: Index,
-) -> Result<bool, tidemark_log::Error> {
-    let last = log.terms.last().index;
-    if index > last {
-        return Ok(false);
-    }
-    let entries = log.reader.entries(index, last.min(index + 1), usize::MAX)?;
-    let corrected = &entries[0];
-    let is_linked =
-        |next: &tidemark_log::Entry| link::split(&next.payload).0 == Some(link::hash_of(corrected));
-    let mends_body = |bit: usize| {
-        let mut found = corrected.payload.to_vec();
-        found.get_mut(bit / 8).into_iter().for_each(|byte| *byte ^= 1 << (bit % 8));
-        has_corrupt_body(corrected.kind, &found)
-            && link::hash_of_parts(corrected.kind, &found) == link::hash_of(corrected)
-    };
-    Ok(!has_corrupt_body(corrected.kind, &corrected.payload)
-        && (entries.get(1).is_some_and(is_linked)
-            || salvage.corrected_bit(corrected.position()).is_some_and(mends_body)))
 }
 
 /// The last membership that a state has applied, if that can be read.

@@ -29,8 +29,7 @@ pub(super) fn value_among(
     (id, len): (ValueId, u32),
     is_wanted: IsWanted<'_>,
 ) -> Holding<Bytes> {
-    let value_of =
-        |entry: &Entry| Some(Effects::of(entry).nth(id.ordinal as usize)?.ok()?.content?.1);
+    let value_of = |entry: &Entry| Effects::of(entry).intact_value(id.ordinal);
     match entries {
         Ok(mut entries) => {
             entries.sort_by_key(|entry| entry.term);

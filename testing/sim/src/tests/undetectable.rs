@@ -200,13 +200,11 @@ fn a_node_with_bad_memory_gives_no_wrong_answer() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [_, faulty, _] = world.come_to_rest()?;
         let record = world.history.record(world.history.last_committed())?;
-        let flipped = |at: usize| {
-            let mut payload = BytesMut::from(&record.entry.payload[..]);
-            payload[at] ^= 4;
-            Some(payload).filter(|it| !tidemark_kv::has_corrupt_body(record.entry.kind, it))
-        };
-        // A long value has a hash, so this is the last byte before it.
-        let payload = (0..record.entry.payload.len()).rev().find_map(flipped).expect("it is a put");
+        // The entry has passed every check, and the bit flips as its row is stored.
+        let mut effects = tidemark_kv::Effects::of(&record.entry).on_keys().flatten();
+        let (_, value) = effects.find_map(|it| it.content).expect("it is a put");
+        let mut payload = BytesMut::from(&record.entry.payload[..]);
+        payload[value.as_ptr().addr() - record.entry.payload.as_ptr().addr()] ^= 4;
         let mut memory = world.history.state_at(record.parent)?;
         memory.apply(&[Entry { payload: payload.freeze(), ..record.entry.clone() }]).unwrap();
         let state = &mut world.machines[faulty].process.as_mut().expect("it runs").applier.state;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
-use tidemark_kv::{Effects, Progress, has_corrupt_body, link};
+use tidemark_kv::{Integrity, Progress, has_corrupt_effects, link};
 use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
 use tidemark_scheduler::{Class, Scheduler, Turn};
@@ -350,12 +350,12 @@ fn count_intact(entries: &[Entry]) -> usize {
     let is_intact = |&(at, entry): &(usize, &Entry)| {
         let next_link = entries.get(at + 1).and_then(|next| link::split(&next.payload).0);
         next_link.is_none_or(|link| link == link::hash_of(entry))
-            && !has_corrupt_body(entry.kind, &entry.payload)
+            && !has_corrupt_effects(entry.kind, &entry.payload)
     };
     entries.iter().enumerate().take_while(is_intact).count()
 }
 
 /// Whether the memory had corrupted an entry before the log took its checksum. The store names an unknown encoding.
 fn was_logged_corrupt(entry: &Entry) -> bool {
-    has_corrupt_body(entry.kind, &entry.payload) && Effects::of(entry).all(|it| it.is_ok())
+    Integrity::of(entry.kind, &entry.payload) == Integrity::Corrupt
 }

@@ -55,5 +55,5 @@ impl LoggedValues {
 }
 
 fn value_in(entry: &Entry, id: ValueId) -> Option<Bytes> {
-    Some(Effects::of(entry).nth(id.ordinal as usize)?.ok()?.content?.1)
+    Effects::of(entry).intact_value(id.ordinal)
 }
