@@ -186,6 +186,10 @@ the next number.
 | 325 | [A restarted openraft member takes part on probation](decisions/325-a-restarted-openraft-member-is-on-probation.md) | It needs no answer until it meets the term of a move. |
 | 370 | [A seed refuses what it cannot know](decisions/370-a-seed-refuses-what-it-cannot-know.md) | Keys, leases and users are in quarantine until the operator releases them. |
 | 371 | [A successor's revisions count from its lineage's creation](decisions/371-revisions-count-from-the-lineages-creation.md) | They keep to 14 digits for three years. |
+| 340 | [The log drops nothing that is unchecked](decisions/340-the-log-drops-nothing-unchecked.md) | The recheck has no exception, and keeps ahead of the writes. |
+| 341 | [A write carries its own hash](decisions/341-a-write-carries-its-own-hash.md) | Entry format 6 costs 8 bytes and about 10 ns a pass. |
+| 342 | [No bytes are believed on one word](decisions/342-no-bytes-on-one-word.md) | A value without a hash needs two members. |
+| 343 | [Bytes that nothing can prove](decisions/343-bytes-that-nothing-can-prove.md) | Bad memory, an old CRC and an unmounted volume each have a twin run. |
 | 380 | [A node pings its client before it replaces a candidate's value](decisions/380-asking-the-client.md) | The answer follows any earlier cancellation. |
 | 381 | [etcd's proxy is known by a header that it omits](decisions/381-the-proxy-omits-a-header.md) | It cannot watch while users are on. |
 | 382 | [A password whose hash was ever stored needs a new salt](decisions/382-old-hashes-admit-nobody.md) | Old files and backups admit nobody. |

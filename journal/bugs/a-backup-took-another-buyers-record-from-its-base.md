@@ -16,7 +16,7 @@ a base's running hash through the log. It was sound, but served only a base with
 
 **Cost** A value that was damaged on every member before its state left version 2 is not taken from a base. The backup names its key, and the base keeps its copy.
 
-**Still open** Nor is such a value served if a good copy turns up (`a_value_that_was_corrupt_everywhere_during_its_conversion_is_served_once_a_good_copy_turns_up`). That has no safe fix.
+**No fix** Nor is such a value served if a good copy turns up (`a_value_that_was_corrupt_everywhere_during_its_conversion_is_served_once_a_good_copy_turns_up`). That has [no safe fix](../decisions/343-bytes-that-nothing-can-prove.md).
 All that remains of the value is its length and its CRC, and Alice's and Bob's records agree in both. Whatever takes the good copy takes the wrong one too, as the code above did.
 
 ## A relative

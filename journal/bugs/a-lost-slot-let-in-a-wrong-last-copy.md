@@ -15,8 +15,9 @@ A rewrite takes the hashes of its own rows in place of a list's, unless two peer
 
 **Cost** One lookup of a row for each value that is read from a file with damaged slots. The rewrite of such a file reads all rows once if only one peer can list it.
 
-**Still open** A replaced value has no row, and a row from before version 0.1 has no hash until the backfill reaches it. Refusing their only copy would lose it in the usual case, in which it is right.
-The old test had only such rows, and stays as `a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy`.
+## Values without a hash in their row
 
-**Why that has no full fix** With no hash of its own and no second copy, the node sees the same whether the peer's bytes are right or wrong. It can only believe both or refuse both.
-Its own bytes could refute the peer if their file still passed its CRC. But that CRC [is no proof for records that end with their own](a-backup-took-another-buyers-record-from-its-base.md), so we did not build on it.
+A replaced value has no row, and a row from before version 0.1 has no hash until the backfill reaches it. A node still believed their only copy. It now needs a second witness, and otherwise refuses the read:
+see [decision 342](../decisions/342-no-bytes-on-one-word.md).
+
+**Tests** `a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy`, which was an expected failure, and `neither_a_read_nor_a_rewrite_takes_bytes_and_their_hash_on_one_word`.

@@ -19,4 +19,5 @@ Some of the values were still in `log/cut-off`, but a node searched such kept lo
 
 **Cost** The old log stays for about 10 s more, and up to 1 GiB of blob files is read at the scrub's pace. While a value of its entries is lost, it stays until that key is overwritten or the disk is tight.
 
-**Limits** As for trims, a tight disk keeps nothing, and only 1 GiB is read. A seed's log is not kept, since `recover` or `restore` has just read its state. A follower that resets its log to follow a leader still keeps only the entries after its snapshot.
+**Limits** A seed's log is not kept, since `recover` or `restore` has just read its state. At first a tight disk kept nothing, only 1 GiB was read, and a follower kept only the entries after its snapshot.
+[Decision 340](../decisions/340-the-log-drops-nothing-unchecked.md) ended those three (`a_follower_that_resets_its_log_keeps_the_entries_whose_copies_it_has_not_read`).

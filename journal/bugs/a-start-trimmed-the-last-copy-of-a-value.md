@@ -31,6 +31,10 @@ Reading all that the log holds would reread up to 512 GiB after each restart, so
 
 **Cost** A corrupt entry stays in the log until the files are read and repaired. Meanwhile a node that takes writes makes a snapshot every 1.2 s.
 
-## A tight disk still does not wait
+## A tight disk, and a long log, did not wait
 
-The same tester lost 640 values that way (`tight-start-resets-the-last-copy`). It is open, and we built no fix. The wait would have to end once the disk is full, since such a node needs its log's room to vote and to delete. That changes the rules of space, and we had no time to test it.
+The same tester lost 640 values on a tight disk (`tight-start-resets-the-last-copy`). A review lost 147 beyond the first GiB of a log (`start-trims-the-last-copy-beyond-its-recheck`).
+
+**Fix** Both exceptions are gone, and so is the pace of the scrub. See [decision 340](../decisions/340-the-log-drops-nothing-unchecked.md).
+
+**Tests** Those cases, `a_tight_disk_drops_no_entry_whose_value_is_damaged_in_the_state`, and those in `crates/store/src/tests/trim.rs`.

@@ -16,3 +16,5 @@ replacement would withhold it for good.
 **Tests** `overwriting_is_advised_only_after_a_replaced_disk_has_been_tried`. The case refused the code itself, and [now judges the words](../runs/tests-that-were-wrong.md).
 
 **Cost** None.
+
+**The code itself** is a documented exception, with the expected failure `data-loss-comes-beside-an-unmounted-volume`. [Decision 343](../decisions/343-bytes-that-nothing-can-prove.md) has the argument.

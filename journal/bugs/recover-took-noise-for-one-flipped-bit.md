@@ -26,3 +26,10 @@ Nothing on the disk tells that bit from heavier damage, so to keep the entry is 
 For a bit in the head, no fix is possible. A flipped bit in one entry and the mimicking damage to another give the same bytes, and no hash of the last entry is stored anywhere.
 
 A second search, by reading [the format](../../crates/log/FORMAT.md), found no other witness. A record has one CRC, and its stamp comes from the file's salt. A batch has no checksum, and an ack mark names positions only. The state knows an entry only once it has applied it, and the recovery then does not need that entry.
+
+## A new format has that witness
+
+[Entry format 6](../decisions/341-a-write-carries-its-own-hash.md) hashes the list of effects, which proves a corrected bit anywhere in a write (`a_recovery_corrects_a_bit_in_a_short_value_or_a_key_of_the_last_entry`). The argument above still holds for older entries.
+
+A relative turned up meanwhile. `recover` applied an entry that failed its own hash under a sound checksum, and so served bytes that bad memory had changed. Such an entry now counts as damaged
+(`a_recovery_takes_no_entry_that_fails_its_own_hash_under_a_sound_checksum`), and no repair takes a value from one.

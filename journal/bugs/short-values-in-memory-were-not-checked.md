@@ -19,6 +19,7 @@ Each test, and the case, was seen to fail without its check. The first two check
 **Cost** The store's `throughput` example with small values made 224,000 and 177,000 writes/s before, and 192,000 and 188,000 after, on a busy machine. So the cost is within that noise.
 Each block is now hashed as it is read from a table, which we did not measure on a state beyond the cache.
 
-**Still open** A bit can flip while a row passes from one hash to the next, or in a reply after the last check. No check can close that, since there is always a later copy.
-`a_short_value_that_the_memory_has_corrupted_is_not_served` flips its bit before the first hash, and still fails. A search that a corrupt key or index leads past its row checks nothing, and misses that row.
-A range takes the rows that the store has yet to apply without a check. Only memory with ECC covers all of these.
+## Before the first hash
+
+A bit could still flip between the leader's encoding and the recent rows, and a long key was never checked there. [Entry format 6](../decisions/341-a-write-carries-its-own-hash.md) closes both
+(`a_short_value_that_the_memory_has_corrupted_is_not_served`, `a_key_that_the_memory_has_corrupted_hides_no_row`). [No check can close the rest](../decisions/343-bytes-that-nothing-can-prove.md).

@@ -21,8 +21,7 @@ the store hashed the wrong bytes, and the file then passed every check.
 **Cost** One more pass of XXH3 over each long value when it is applied, and one when the log is read for watchers. A read from memory takes one or two. XXH3 is documented to hash over 10 GB/s,
 which would be 0.4% of a core for each pass at 40,000 values of 1 KiB a second. We did not measure it. A sole voter whose log has such an entry now stops applying, and needs a recovery.
 
-**Still open** Keys, revisions and short values [got their checks later](short-values-in-memory-were-not-checked.md). Encoded events and replies have none.
-A long key has a hash in its entry, which is checked when that is applied, but not when the recent rows are searched. `a_short_value_that_the_memory_has_corrupted_is_not_served` is expected to fail.
+**Later** Keys, revisions and short values [got their checks too](short-values-in-memory-were-not-checked.md). Encoded events and replies have none.
 
 The tester of this fix found that a leader also resends such an entry from its own memory for ever, as version 0.1 does (`leader-resends-a-corrupt-entry`). The follower refuses it, so only availability suffers.
 That is [fixed](a-leader-resent-a-corrupt-entry.md).
