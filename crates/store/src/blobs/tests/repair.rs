@@ -1157,7 +1157,8 @@ fn a_value_that_no_member_can_read_during_its_conversion_is_served_once_a_disk_r
     assert!(cluster.node(1).refused().contains(&value(3)));
     assert_eq!(cluster.node(1).collect().lost_values, 0);
     cluster.node(2).disk.mend_sectors();
-    [2, 1].into_iter().for_each(|node| cluster.assert_repairs(node));
+    cluster.assert_repairs(2);
+    cluster.assert_repairs(1);
 }
 
 #[test]
