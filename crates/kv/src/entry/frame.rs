@@ -6,7 +6,9 @@ use bytes::{Buf, Bytes};
 use prost::encoding::decode_varint;
 use tidemark_formats::{ClusterVersion, ENTRY, made_up};
 
-use crate::RECEIPT_REPLY_BYTES_MAX;
+/// The largest response that a receipt holds. Every node stores it, so that a put which returns its
+/// previous value would otherwise take twice its size in the log.
+pub const RECEIPT_REPLY_BYTES_MAX: usize = 4 << 10;
 
 /// A receipt that has a reply. Lower tags begin the effects of versions 2 to 4.
 pub(crate) const RECEIPT: u8 = 5;

@@ -14,13 +14,10 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{encode_varint, encoded_len_varint};
 use tidemark_log::Entry;
 
+pub use crate::entry::frame::RECEIPT_REPLY_BYTES_MAX;
 use crate::entry::frame::{BARE_RECEIPT, RECEIPT, split_receipt, without_link_and_receipt};
 use crate::entry::{kind, link};
 use crate::{EncodedResponse, Response};
-
-/// The largest response that a receipt holds. Every node stores it, so that a put which returns its
-/// previous value would otherwise take twice its size in the log.
-pub const RECEIPT_REPLY_BYTES_MAX: usize = 4 << 10;
 
 /// Says which forwarded write an entry came from, and how that write is to be answered.
 #[derive(Clone, Debug, PartialEq, Eq)]
