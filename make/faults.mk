@@ -36,17 +36,25 @@ upgrade-test:
 	cargo test --release --workspace --test e2e -- upgrade::a_stored upgrade::features
 
 # The program with a made-up next version. This builds our own crates a second time, but not RocksDB.
-.PHONY: next-version rolling-upgrade-test
+.PHONY: next-version next-version-test rolling-upgrade-test
 next-version:
 	scripts/setup test
 	cargo build --release --workspace --locked --bin tidemark --features tidemark-formats/next-version
 	install -D target/release/tidemark target/next-version/tidemark
 	rm target/release/tidemark
 
-# Rolls five nodes under load between this program and that one.
-rolling-upgrade-test: next-version
-	NEXT_BINARY=$(CURDIR)/target/next-version/tidemark \
-	  cargo test --release --workspace --locked --test e2e upgrade::rolling -- --include-ignored --nocapture
+# The last release, from which a cluster can roll to this program.
+PREVIOUS := 5eeee02e
+ROLL := cargo test --release --workspace --locked --test e2e upgrade::rolling -- --include-ignored --nocapture
+
+# Rolls five nodes under load from the last release to this program, back, and on to the finish.
+rolling-upgrade-test:
+	scripts/setup test
+	previous=$${PREVIOUS_BINARY:-$$(scripts/build-commit $(PREVIOUS))} && PREVIOUS_BINARY=$$previous $(ROLL)
+
+# Does the same from this program to the made-up one, to show that the next release can be reached.
+next-version-test: next-version
+	env -u PREVIOUS_BINARY NEXT_BINARY=$(CURDIR)/target/next-version/tidemark $(ROLL)
 
 faults-soak: build
 	$(FAULTS) run --seed $(SEED) --runs 200 --jobs 8 --out out/faults-soak

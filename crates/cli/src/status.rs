@@ -268,6 +268,10 @@ fn remarks(rows: &[Row]) -> Vec<String> {
         remarks.extend(error.iter().map(|why| format!("{endpoint}{separator}{why}")));
         let Some(Status { name, waiting, warnings, transfer, .. }) = status else { continue };
         remarks.extend(waiting.iter().chain(warnings).map(|why| format!("{name}: {why}")));
+        let awaited = status.iter().filter(|it| it.ready).flat_map(|it| &it.upgrade_waits_for);
+        remarks.extend(
+            awaited.map(|why| format!("{name}: the upgrade cannot be finished yet, since {why}")),
+        );
         remarks.extend(transfer.iter().map(|transfer| {
             let (done, total) = (transfer.bytes_done >> 20, transfer.bytes_total >> 20);
             let left = transfer.seconds_left.map_or(String::new(), |seconds| {

@@ -1,14 +1,14 @@
 //! `tidemark upgrade finish`: the operator says that no member will go back to the old program.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use tidemark_core::status::Status;
-use tidemark_etcd::CallError;
-use tidemark_etcd::Code;
+use tidemark_etcd::{CallError, Client, Code};
 use tidemark_replica::ClusterVersion;
 use tidemark_server::api::own::{Empty, FINISH_UPGRADE, FinishUpgradeReply};
-use tidemark_task::outln;
+use tidemark_task::{errln, outln};
 
 use crate::endpoints::{Endpoints, ensure_one_ledger, statuses};
 
@@ -17,7 +17,12 @@ pub struct Args {
     step: Step,
     #[command(flatten)]
     endpoints: Endpoints,
+    /// How long to wait while the members are still comparing their rows
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    timeout: u32,
 }
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, clap::ValueEnum)]
 enum Step {
@@ -25,7 +30,7 @@ enum Step {
     Finish,
 }
 
-pub fn run(Args { step: Step::Finish, endpoints }: &Args) -> Result<()> {
+pub fn run(Args { step: Step::Finish, endpoints, timeout }: &Args) -> Result<()> {
     let clients = endpoints.clients()?;
     crate::block_on(async {
         let answers = statuses(&clients).await;
@@ -44,11 +49,7 @@ pub fn run(Args { step: Step::Finish, endpoints }: &Args) -> Result<()> {
                 before.name
             );
         }
-        let version = match client.call::<FinishUpgradeReply>(FINISH_UPGRADE, &Empty {}).await {
-            Ok(reply) => reply.cluster_version,
-            Err(CallError::Status(why)) if why.code != Code::Unknown => bail!("{}", why.message),
-            Err(why) => bail!("the upgrade may or may not be finished ({why}): run this again"),
-        };
+        let version = finish(client, Duration::from_secs((*timeout).into())).await?;
         let newest = ClusterVersion::NEWEST;
         ensure!(
             version >= newest.0,
@@ -64,6 +65,25 @@ pub fn run(Args { step: Step::Finish, endpoints }: &Args) -> Result<()> {
         }
         Ok(())
     })
+}
+
+/// Repeats the call for as long as waiting may help, and returns the cluster's version.
+async fn finish(client: &Client, timeout: Duration) -> Result<u32> {
+    let (deadline, mut said) = (Instant::now() + timeout, String::new());
+    loop {
+        let why = match client.call::<FinishUpgradeReply>(FINISH_UPGRADE, &Empty {}).await {
+            Ok(reply) => return Ok(reply.cluster_version),
+            Err(CallError::Status(why)) if why.code == Code::Unavailable => why.message,
+            Err(CallError::Status(why)) if why.code != Code::Unknown => bail!("{}", why.message),
+            Err(why) => bail!("the upgrade may or may not be finished ({why}): run this again"),
+        };
+        ensure!(Instant::now() < deadline, "{why}. See `tidemark status`, and run this again");
+        if why != said {
+            errln!("Waiting: {why}.");
+            said = why;
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
 }
 
 /// What `tidemark status` says of the versions, as this node sees them.

@@ -54,6 +54,7 @@ mod chores;
 mod codec;
 mod departure;
 mod failure;
+pub mod first_version;
 mod forwarding;
 mod input;
 mod leases;

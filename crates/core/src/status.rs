@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_log::Mode;
 use tidemark_replica::{Losses, Member, Membership, Replica, Role as MemberRole, Waiting};
 
+use crate::first_version::{NOTHING_IS_SERVED, serves_nothing};
+
 /// One node's view of itself and its cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -74,6 +76,8 @@ pub struct Status {
     pub differing_rows: u64,
     /// When it last finished comparing its rows with each of these members', in seconds since 1970.
     pub rows_compared_at: BTreeMap<String, u64>,
+    /// In plain words: how far it has compared its rows, while an upgrade cannot be finished for want of that.
+    pub upgrade_waits_for: Option<String>,
     /// The members of the latest membership that it knows to be committed.
     pub members: Vec<MemberStatus>,
     /// Its log may have lost acknowledged entries, and it has not caught up since.
@@ -135,7 +139,8 @@ impl Status {
         let me = membership.member(identity.disk);
         let failures = replica.unreachable().into_iter();
         let unreachable = failures.map(|(name, cause)| (name.to_string(), cause)).collect();
-        let waiting = explain_waiting(replica, &unreachable);
+        let waiting = explain_waiting(replica, &unreachable)
+            .or_else(|| serves_nothing(membership).then(|| NOTHING_IS_SERVED.to_owned()));
         let mut members = MemberStatus::list(membership);
         for (status, member) in members.iter_mut().zip(&membership.members) {
             status.program_version = replica.newest_version_of(member).map(|it| it.0);
@@ -180,6 +185,23 @@ impl Status {
             unreachable,
             ..Self::default()
         }
+    }
+
+    /// In plain words: each member that is not known to run this node's program, and so keeps an upgrade from being finished.
+    pub fn members_behind_the_program(&self) -> Vec<String> {
+        let obstacle = |MemberStatus { name, peer_address, program_version, .. }: &MemberStatus| {
+            match program_version {
+                _ if name.is_empty() => {
+                    Some(format!("the member at {peer_address} has yet to join"))
+                }
+                None => Some(format!("{name} is not connected")),
+                Some(its) if *its < self.program_version => {
+                    Some(format!("{name} still runs a program of version {its}"))
+                }
+                Some(_) => None,
+            }
+        };
+        self.members.iter().filter_map(obstacle).collect()
     }
 
     /// One line of JSON.

@@ -4,10 +4,18 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BACKUP, CLUSTER, ENTRY, Format, PEER, STATE, Versions};
+use crate::{BACKUP, CLUSTER, ClusterVersion, ENTRY, Format, PEER, STATE, Versions};
 
 /// The formats that pass between members. Two members must have a version of each in common.
-const EXCHANGED: [Format; 5] = [PEER, ENTRY, STATE, BACKUP, CLUSTER];
+const EXCHANGED: [Format; 5] = [PEER, ENTRY, STATE, BACKUP, OFFERED];
+
+/// The cluster versions that a member offers. It opens a disk of the first too, but meets no program that has only that.
+///
+/// A node of version 0.1 has missed a sale. It would sell that slot again, whatever the others had found out.
+const OFFERED: Format = Format {
+    versions: Versions { oldest: ClusterVersion::OLDEST_SERVED.0, ..CLUSTER.versions },
+    ..CLUSTER
+};
 
 impl Versions {
     fn overlaps(self, other: Self) -> bool {
@@ -43,9 +51,16 @@ impl Announcement {
                 Some(theirs) => theirs.to_string(),
                 None => "no version".to_owned(),
             };
+            let is_first_release =
+                name == OFFERED.name && self.0.get(name).is_some_and(|it| it.newest < ours.oldest);
+            let remedy = if is_first_release {
+                "Tidemark 0.1 cannot run beside this release, so stop every member, and start \
+                 them all with the same one"
+            } else {
+                "run the same release of Tidemark on every member"
+            };
             return Err(format!(
-                "it has {theirs} of the {name} format, and this build has {ours}: \
-                 run the same release of Tidemark on every member"
+                "it has {theirs} of the {name} format, and this build has {ours}: {remedy}"
             ));
         }
         Ok(())
@@ -83,6 +98,14 @@ mod tests {
             "it has version 9 of the peer protocol format, and this build has version 10: \
              run the same release of Tidemark on every member"
         );
+    }
+
+    #[test]
+    fn version_0_1_is_refused_by_both_sides_and_the_release_after_it_by_neither() {
+        let (first, second) = (announcing("cluster", 10, 10), announcing("cluster", 10, 11));
+        assert!(first.check_compatible().unwrap_err().contains("0.1 cannot run beside"));
+        assert!(!Announcement::ours().0["cluster"].overlaps(first.0["cluster"]));
+        assert_eq!(second.check_compatible(), Ok(()));
     }
 
     #[test]

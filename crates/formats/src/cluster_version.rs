@@ -14,6 +14,9 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// The earliest version at which this build can be a member.
     pub const OLDEST: Self = Self::first();
+    /// The earliest at which it serves clients. Version 0.1 could leave the members with different rows, so a cluster
+    /// of an earlier version only compares those, and then raises its version.
+    pub const OLDEST_SERVED: Self = Self::SECOND;
     /// The latest.
     pub const NEWEST: Self = Self(Self::RELEASED.0 + cfg!(feature = "next-version") as u32);
     /// The latest that is not [made up](crate::made_up).

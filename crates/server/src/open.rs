@@ -14,7 +14,7 @@ use crate::api::call::caller::Caller;
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::event::{Event, Inbox};
-use crate::recover::{LogFiles, guard_old_seed, name_unnamed_seed};
+use crate::recover::{LogFiles, name_unnamed_seed, raise_old_seed};
 use crate::volume::VolumeRecords;
 
 pub(crate) struct Opened {
@@ -121,9 +121,7 @@ impl LogDirectory for DataDirectory<'_> {
         let mut found = found?;
         crate::lost_tail::attach(&mut found);
         name_unnamed_seed(&mut found, self.config.for_replica(0).name);
-        guard_old_seed(&mut found, || {
-            !self.store().is_ok_and(|store| store.is_seed_with_missing_spans() == Ok(false))
-        });
+        raise_old_seed(&mut found);
         Ok(found)
     }
 

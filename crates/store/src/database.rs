@@ -6,6 +6,7 @@ pub(crate) mod history;
 pub(crate) mod job;
 pub(crate) mod page;
 pub(crate) mod recheck;
+pub(crate) mod reconciliation;
 pub(crate) mod renumbering;
 pub(crate) mod stats;
 pub(crate) mod trail;
@@ -36,6 +37,7 @@ use crate::database::backfill::Backfill;
 use crate::database::differences::Differences;
 use crate::database::history::{Found, Retention};
 use crate::database::recheck::Recheck;
+use crate::database::reconciliation::Reconciliation;
 use crate::database::trail::Trail;
 use crate::error::{At, StoreError};
 use crate::files::checksum::{FileInfo, crc32c};
@@ -127,7 +129,7 @@ impl DatabaseFactory {
             blobs,
             source,
             retention: retention.into(),
-            cluster_version: ClusterVersion::OLDEST.0.into(),
+            reconciliation: Reconciliation::default(),
             expiry,
             wants_sweep: false.into(),
             sweep_at: applied.0.into(),
@@ -249,10 +251,10 @@ pub(crate) struct Database {
     /// Likewise.
     pub trail: Mutex<Trail>,
     pub recheck: Recheck,
+    pub reconciliation: Reconciliation,
     pub differences: Arc<Differences>,
     /// The holes that were swept up to this entry have been compacted.
     holes_compacted_through: AtomicU64,
-    cluster_version: std::sync::atomic::AtomicU32,
     expiry: Expiry,
     /// The horizon at which undo records are next swept.
     sweep_at: AtomicU64,
@@ -271,11 +273,11 @@ pub(crate) struct Database {
 impl Database {
     /// The latest version among the memberships that it has been given.
     pub fn cluster_version(&self) -> ClusterVersion {
-        ClusterVersion(self.cluster_version.load(Relaxed))
+        self.reconciliation.cluster_version()
     }
 
     pub fn note_cluster_version(&self, version: ClusterVersion) {
-        self.cluster_version.fetch_max(version.0, Relaxed);
+        self.reconciliation.note_cluster_version(version, &self.rocks);
     }
 
     pub fn path(&self) -> &Path {
@@ -341,6 +343,17 @@ impl Database {
         Ok(())
     }
 
+    /// Takes one step of the backfill at once. Returns whether another can follow, which is not so once it has finished or has to wait.
+    pub fn hurry_backfill(&self) -> bool {
+        let at = self.backfill_at.lock();
+        let may_go_on = at.is_some()
+            && !self.blobs.context().free_space.is_short()
+            && self.rocks.check().is_ok();
+        may_go_on
+            && backfill::take_step(&self.rocks, &self.blobs, Instant::now() + BACKFILL_STEP)
+                == Ok(Backfill::Unfinished)
+    }
+
     #[cfg(test)]
     pub fn stop_backfill(&self) {
         *self.backfill_at.lock() = None;
@@ -376,11 +389,20 @@ impl Database {
     /// One run of the counter's thread.
     pub fn split_buckets(&self) {
         let context = self.blobs.context();
+        if self.reconciliation.is_count_due() && self.does_snapshot_fit() {
+            // A failure is recorded, and comes out of the next poll.
+            let _ = self.reconciliation.begin_count(&self.rocks);
+        }
         while self.rocks.is_split_due() && !self.blobs.is_closed() {
             // Counts scan meanwhile, so any damage is left to them and to the scrub.
             let Ok(bytes) = self.rocks.split_buckets() else { break };
             context.config.scheduler.take(Class::Collection, bytes);
         }
+    }
+
+    fn does_snapshot_fit(&self) -> bool {
+        let bytes = self.rocks.memtable_bytes().0 + self.blobs.buffered_bytes();
+        self.blobs.context().free_space.fits(bytes)
     }
 
     /// One run of the compactor's thread.
@@ -441,8 +463,7 @@ impl Database {
     /// no longer written.
     pub fn sweep_undo_records(&self) -> Result<(), StoreError> {
         let (context, horizon) = (self.blobs.context(), self.blobs.horizon().index());
-        let memtable_bytes = self.rocks.memtable_bytes().0;
-        if !context.free_space.fits(memtable_bytes + self.blobs.buffered_bytes()) {
+        if !self.does_snapshot_fit() {
             return Ok(());
         }
         self.expiry.expire_through(horizon, &self.rocks)?;

@@ -55,6 +55,7 @@ pub use config::StoreConfig;
 pub use database::SnapshotGuard;
 pub use database::differences::list_of_differences;
 pub use database::page::Page;
+pub use database::reconciliation::RECONCILED_VERSION;
 pub use database::stats::StoreStats;
 pub use database::view::StoreView;
 pub use error::StoreError;

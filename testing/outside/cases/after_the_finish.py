@@ -1,4 +1,4 @@
-"""Logins through `upgrade finish`, and seeds beside version 0.1 (RELEASED_BINARY)."""
+"""Logins through the upgrade from version 0.1 (RELEASED_BINARY), and a seed's first span."""
 
 import os
 import signal
@@ -6,7 +6,7 @@ import time
 
 from cases import case
 from etcd import Client, encode
-from rig import Rig, control, each, endpoints, flip, insist, remove, require, restart, sell, serving, start, still_shows, stop, until
+from rig import Rig, control, each, endpoints, flip, insist, require, start, stop, until
 
 from .repair import find_ticket, stopped_with_tickets
 from .rescue import make_seed
@@ -15,7 +15,7 @@ from .rights_and_audit import add_user, call, log_in, turn_users_on
 
 @case("kept-logins-end-as-others-do")
 def kept_logins(rig: Rig) -> str:
-    """140 users log in under version 0.1. The upgrade is finished (disarmed: not), and all nodes are killed. Their tokens must work,
+    """140 users log in under version 0.1. The cluster is upgraded, and all nodes are killed. Their tokens must work,
     but only until a change of password, a new user of the same name, or `auth disable`."""
     new, rig.binary = rig.binary, os.environ["RELEASED_BINARY"]
     a, *_ = nodes = rig.cluster(3)
@@ -27,12 +27,10 @@ def kept_logins(rig: Rig) -> str:
     def come_back(some):
         for n in start(some):
             control(until(lambda n=n: call(n.etcd, root, "KV/Range", encode((1, "k"))), 30), n.says)
-    for n in nodes:
-        n.stop(signal.SIGTERM)
-        come_back([n])
+    stop(nodes, signal.SIGTERM)
+    come_back(nodes)
     def works(token):
         return [bool(call(n.etcd, token, method, encode((1, "k")))) for n in nodes for method in ("KV/Put", "KV/Range")]
-    control(not rig.armed or rig.attempt("upgrade", "finish", "--endpoints", endpoints(nodes), "--user", "root:secret"), "not finished")
     for _ in range(4):
         require(all(map(all, each(works, tokens))), "a token ended at the finish")
         time.sleep(1)
@@ -51,27 +49,6 @@ def kept_logins(rig: Rig) -> str:
     insist(call, a.etcd, None, "Auth/AuthEnable")
     require(not any(works(tokens[2]) + works(root)), "a token outlasts `auth disable`")
     return "they lasted, and ended"
-
-
-@case("new-seed-runs-on-the-release", old=(0, 1))
-@case("new-seed-is-joined-by-the-release", old=(1,))
-def seed_with_names(rig: Rig, old: tuple[int, ...]) -> str:
-    """This version makes a seed of a 0.1 cluster with TLS that has removed a member. Some members (disarmed: none) then run 0.1, and must serve."""
-    new, rig.binary = rig.binary, os.environ["RELEASED_BINARY"]
-    a, b, c = rig.cluster(3, tls=True)
-    sold = sell(a)
-    remove(c, a)
-    stop([a, b, c], signal.SIGTERM)
-    nodes, rig.binary = [a.among([a, b]), b.among([a, b])], new
-    control(rig.recover(a) and rig.recover(b, "--rejoin"), "no seed")
-    for i in old * rig.armed:
-        nodes[i].binary = os.environ["RELEASED_BINARY"]
-    require(rig.attempt("init", "--from-seed", "--endpoints", endpoints(start(nodes))), a.says)
-    still_shows(nodes, sold)
-    still_shows(restart(nodes), sold)
-    a.binary = b.binary = None
-    still_shows(serving(restart(nodes)), sold)
-    return "they serve"
 
 
 @case("span-from-the-first-key-stops-backups")

@@ -9,7 +9,7 @@ from etcd import COUNT_ONLY, Watch, encode, txn
 from rig import Node, Rig, by_role, control, each, endpoints, insist, outrun, premise, require, serving, until
 
 from .differing_rows import differing_rows, has_compared, list_of, replace_disk
-from .known_differences import upgrade
+from .known_differences import finish_too_early, upgrade
 from .returns_and_full_disks import busy_slots, hand_over, put_all, put_slots, slot
 
 
@@ -52,6 +52,7 @@ def corrected_holds(rig: Rig) -> str:
         hand_over(nodes, nodes[0])
         replace_disk(nodes, nodes[1])
         premise(missed[0] not in busy_slots(nodes[1]), "the new disk is sound")
+    finish_too_early(rig, nodes)
     rig.binary = new
     upgrade(nodes, nodes)
 

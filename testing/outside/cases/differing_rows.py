@@ -36,7 +36,7 @@ def replace_disk(nodes: list[Node], replaced: Node) -> None:
 @case("upgrade-finds-a-wrong-majority", wrong_count=2)
 def upgrade_finds_wrong_rows(rig: Rig, wrong_count: int) -> str:
     """A node of version 0.1 returns without some sales, and may pass that on to a new disk. After the upgrade, every node
-    must name those slots and refuse them, and serve the others. After the remedy, every node must show every sale.
+    must name those slots, and serve nothing. After the remedy, every node must show every sale.
     Disarmed, no node is away, and none may raise the alarm."""
     new, rig.binary = rig.binary, control(os.environ.get("RELEASED_BINARY"), "RELEASED_BINARY is not set")
     rig.expects_differing_rows = rig.armed
@@ -49,23 +49,22 @@ def upgrade_finds_wrong_rows(rig: Rig, wrong_count: int) -> str:
     premise(len(wrong) == wrong_count * rig.armed, f"version 0.1 damaged {wrong}")
 
     rig.binary = new
-    for node in nodes:
-        node.stop(signal.SIGTERM)
-        node.start()
-        serving(nodes, 60, require)
+    stop(nodes, signal.SIGTERM)
+    start(nodes)
     require(until(lambda: all(map(has_compared, nodes)), 90), "the members did not finish comparing their rows")
     if not rig.armed:
         require(not any(map(differing_rows, nodes)), "a node raised a false alarm")
+        serving(nodes, 60, require)
         return "no alarm"
 
     lost = sorted(missing[wrong[0]])
     for node in nodes:
         named = {line.split('"')[1] for line in list_of(node).read_text().splitlines()} if differing_rows(node) else set()
         require(named >= set(lost), f"{node} names {len(named)} keys, and {len(lost)} sales are missing")
-        hand_over(nodes, node)
-        for reply in (node.etcd.get(lost[0]), node.etcd.claim(lost[-1], "bob"), nodes[0].etcd.put(lost[0], "bob")):
-            require("different rows" in repr(reply), f"while {node} led, a slot that differs got {reply!r}")
-        require(insist(node.etcd.claim, f"other/{node}", "bob").one(2), f"{node} sold no other slot")
+        for reply in (node.etcd.get(lost[0]), node.etcd.claim(lost[-1], "bob")):
+            require("different rows" in repr(reply), f"at {node}, a slot that differs got {reply!r}")
+        require("nothing is served" in repr(reply := node.etcd.claim("other", "bob")), f"at {node}, another slot got {reply!r}")
+    control(rig.attempt("backup", "--local", "--endpoints", sound[0].address, rig.root / "sound"), "no backup")
 
     stop(wrong if wrong_count == 1 else nodes, signal.SIGTERM)
     for node in wrong:

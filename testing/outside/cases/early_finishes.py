@@ -8,7 +8,7 @@ from .known_differences import damaged_by_the_release
 
 @case("finish-before-the-comparison")
 def early_finish(rig: Rig) -> str:
-    """A node of version 0.1 lacks some sales (disarmed: none does). The new program compares no rows, since its scrub is off.
+    """A node lacks some sales since version 0.1 (disarmed: none does), in a cluster of version 11. The new program's scrub is off.
     `upgrade finish` must succeed only if the rows agree."""
     nodes, _, wrong, _ = damaged_by_the_release(rig, 1)
     for node in nodes:

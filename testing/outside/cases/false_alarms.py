@@ -180,7 +180,7 @@ def sound_returns(rig: Rig, is_mixed: bool) -> str:
     """One node after another is away during deletes, ends of leases, compactions, its own removal, a recovery or `upgrade finish`. No node may raise an alarm, and all must show the same rows."""
     seed = int(os.environ.get("ALARMS_SEED") or random.randrange(10**6))
     draw, nodes, new = random.Random(seed), rig.nodes(3, durability=("strict", "relaxed")[seed % 2]), rig.binary
-    old = os.environ["RELEASED_BINARY"] if is_mixed else new
+    old = os.environ["PREVIOUS_BINARY"] if is_mixed else new
     rig.binary = old
     rig.boot(nodes)
     rig.binary, end, leases, ways = new, now() + 150, [], []
@@ -224,6 +224,7 @@ def sound_returns(rig: Rig, is_mixed: bool) -> str:
             work(others[0])
         if way == "recover":
             stop(nodes)
+            old = new
             for n in nodes:
                 n.flags["join"], n.binary = None, new
                 control(rig.recover(n, "--accept-loss" if n is others[0] else "--rejoin"), "not recovered")
@@ -262,7 +263,7 @@ def sound_returns(rig: Rig, is_mixed: bool) -> str:
 @case("released-full-donor-has-left-out-its-history", way="full", is_released=True)
 def donor_without_history(rig: Rig, way: str, is_released: bool = False) -> str:
     """Keys are deleted during an absence. The donors then lose their undo records, and take no later write. The return must raise no alarm."""
-    new, rig.binary = rig.binary, os.environ["RELEASED_BINARY"] if is_released else rig.binary
+    new, rig.binary = rig.binary, os.environ["PREVIOUS_BINARY"] if is_released else rig.binary
     *donors, x = nodes = by_role(rig.cluster(3))
     a, x.binary = donors[0], new
     put_many(a, "p/", 150_000, size=120)

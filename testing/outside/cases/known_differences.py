@@ -1,4 +1,5 @@
-"""What the tools and requests do with rows that are known to differ. RELEASED_BINARY is version 0.1."""
+"""What the tools and requests do with rows that are known to differ. RELEASED_BINARY is version 0.1.
+PREVIOUS_BINARY is the build after it, which could reach cluster version 11 without a comparison."""
 
 import json
 import os
@@ -14,7 +15,7 @@ from .returns_and_full_disks import busy_slots, hand_over, sell_during_absences
 
 
 def damaged_by_the_release(rig: Rig, wrong_count: int):
-    """Returns the nodes, which still run version 0.1, the sales, and the nodes that lack some. `rig.binary` is the new one again."""
+    """Returns the nodes, which have reached version 11 too early, the sales, and the nodes that lack some. `rig.binary` is the new one again."""
     new, rig.binary = rig.binary, control(os.environ.get("RELEASED_BINARY"), "RELEASED_BINARY is not set")
     rig.expects_differing_rows = rig.armed
     nodes, sold = sell_during_absences(rig, 300_000, memory_limit="256MiB")
@@ -24,8 +25,22 @@ def damaged_by_the_release(rig: Rig, wrong_count: int):
     wrong = [it for it in nodes if sold.keys() - busy_slots(it).keys()]
     premise(len(wrong) == wrong_count * rig.armed, f"version 0.1 damaged {wrong}")
     lost = sorted(sold.keys() - busy_slots(nodes[2]).keys()) or sorted(sold)
+    finish_too_early(rig, nodes)
     rig.binary = new
     return nodes, sold, wrong, lost
+
+
+def finish_too_early(rig: Rig, nodes: list[Node]) -> None:
+    """Leaves the nodes at version 11, led by the first, under the previous program. That compares no rows until it is restarted."""
+    rig.binary = control(os.environ.get("PREVIOUS_BINARY"), "PREVIOUS_BINARY is not set")
+    stop(nodes, signal.SIGTERM)
+    for node in nodes:
+        flags, node.flags = node.flags, node.flags | {"scrub_rate": "0"}
+        node.start()
+        node.flags = flags
+    serving(nodes, 60)
+    control(until(lambda: rig.attempt("upgrade", "finish", "--endpoints", endpoints(nodes)), 20), "not finished")
+    hand_over(nodes, nodes[0])
 
 
 def upgrade(nodes: list[Node], some: list[Node]) -> None:
@@ -57,7 +72,7 @@ def backup_of_differing_rows(rig: Rig, is_tool_old: bool) -> str:
     time.sleep(2)
     for night, order in enumerate((nodes, nodes[::-1])):
         new = rig.binary
-        rig.binary = os.environ["RELEASED_BINARY"] if is_tool_old else new
+        rig.binary = os.environ["PREVIOUS_BINARY"] if is_tool_old else new
         status, words = rig.tool("backup", "--endpoints", endpoints(order), backup := rig.root / f"night{night}", keep=400)
         rig.binary = new
         if status == 0 and rig.attempt("verify", backup) and (copy := rehearse(rig, backup)):
@@ -89,7 +104,7 @@ def alarmed_node_forwards(rig: Rig) -> str:
 @case("alarm-leaves-only-the-wrong-donor")
 def only_the_wrong_donor(rig: Rig) -> str:
     """A sound node is upgraded, and raises the alarm. The other sound one falls behind the log while it is upgraded.
-    It may wait, but must not lose its sales to the third, which still runs version 0.1. Disarmed, that version does no damage."""
+    It may wait, but must not lose its sales to the third, which still runs the previous program. Disarmed, version 0.1 does no damage."""
     nodes, sold, wrong, lost = damaged_by_the_release(rig, 1)
     first, second, last = nodes
     upgrade(nodes, [first])
@@ -192,7 +207,7 @@ def restore_after_an_alarm(rig: Rig) -> str:
 @case("return-from-a-wrong-donor")
 def return_from_a_wrong_donor(rig: Rig) -> str:
     """The first node to be upgraded falls behind the log. Its donor has missed sales, which no comparison has found.
-    It must serve again, and call none of them free. Disarmed, version 0.1 does no damage, and there must be no alarm."""
+    It must serve again, keep its old state, and call none of them free once it has compared its rows. Disarmed, version 0.1 does no damage, and there must be no alarm."""
     nodes, _, _, lost = damaged_by_the_release(rig, 1)
     leader, away, donor = nodes
     away.stop(signal.SIGTERM)
@@ -201,7 +216,8 @@ def return_from_a_wrong_donor(rig: Rig) -> str:
     require(until(away.serves, 60), away.says)
     control(f"fetching the state from {donor.name}" in away.log.read_text(), "it had another donor")
     is_kept = (away.dir / "state/aside").exists()
-    require(is_kept == bool(differing_rows(away)) == rig.armed, f"{differing_rows(away)} rows differ. The old state is kept: {is_kept}")
+    control(until(lambda: has_compared(away), 60), "it has not compared its rows")
+    require(is_kept >= bool(differing_rows(away)) == rig.armed, f"{differing_rows(away)} rows differ. The old state is kept: {is_kept}")
     answered = [key for key in lost[::20] if away.etcd.get(key)]
     require(not (rig.armed and answered), f"it answers for {len(answered)} of the lost sales")
     return f"it serves, and {differing_rows(away)} rows differ"

@@ -39,8 +39,8 @@ def old_seed_is_damaged(rig: Rig) -> str:
 
 @case("marked-tables-go-back-to-the-release")
 def going_back(rig: Rig) -> str:
-    """Three nodes change between this version and 0.1 (disarmed: they stay), after idle times, grants and writes. Rows and counts must stay right."""
-    new, old = rig.binary, os.environ["RELEASED_BINARY"]
+    """Three nodes change between this version and the last release (disarmed: they stay), after idle times, grants and writes. Rows and counts must stay right."""
+    new, old = rig.binary, os.environ["PREVIOUS_BINARY"]
     rig.binary = old
     nodes = serving(start(stopped_with_tickets(rig, 3)))
     model = dict(map(ticket, range(10000)))
@@ -70,7 +70,7 @@ def going_back(rig: Rig) -> str:
 @case("each-lost-table-is-rescued-by-the-release", by_release=True)
 def lost_tables(rig: Rig, by_release: bool) -> str:
     """After idle times, grants, holds and deletes, each table in turn is emptied in a copy (disarmed: none is). Its rescue must give each key right, or refuse it."""
-    new, old = rig.binary, os.environ["RELEASED_BINARY"]
+    new, old = rig.binary, os.environ["PREVIOUS_BINARY"]
     rig.binary = old if by_release else new
     [n] = stopped_with_tickets(rig, 1)
     rig.binary = new

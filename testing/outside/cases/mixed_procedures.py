@@ -1,4 +1,4 @@
-"""The operator's procedures in an unfinished upgrade from version 0.1 (RELEASED_BINARY), with either program as node and as tool."""
+"""The operator's procedures in an unfinished upgrade from the last release (PREVIOUS_BINARY), with either program as node and as tool."""
 import os, shutil, signal, subprocess
 
 from cases import case
@@ -9,10 +9,10 @@ from rig import *
 
 
 class MixedWalk(Walk):
-    """At most one member runs version 0.1 while another may return from behind the log, since two of those can miss rows."""
+    """A restore or a recovery finishes the upgrade, since the new program's seeds have its version."""
 
     def __init__(self, rig, **flags):
-        self.programs = self.released, self.current = os.environ["RELEASED_BINARY"], rig.binary
+        self.programs = self.released, self.current = os.environ["PREVIOUS_BINARY"], rig.binary
         rig.binary, self.is_finished = self.released, False
         super().__init__(rig, **flags)
         self.doing = "the first roll"
@@ -25,8 +25,8 @@ class MixedWalk(Walk):
         n.binary = program
         self.say(n, "gets the", "old" if program == self.released else "new", "program")
 
-    def draw_for(self, n, others):
-        self.assign(n, self.current if any(it.binary == self.released for it in others if it is not n) else self.any_program())
+    def draw_for(self, n):
+        self.assign(n, self.any_program())
 
     def run_old_on(self, old):
         for n in sorted(self.nodes, key=lambda it: it in old):
@@ -70,21 +70,14 @@ class MixedWalk(Walk):
         self.must(*argv)
         self.backups.append((path, [self.state], dict(self.revisions), (self.token, self.login)))
 
-    def restore_onto(self, n, path):
-        was_finished, self.is_finished = self.is_finished, (path / "LISTING").read_bytes()[9] > 5
-        super().restore_onto(n, path)
-        self.draw_for(n, [])
-        if n not in self.nodes:
-            self.is_finished |= was_finished
-
     def serve_apart(self, n, *rest):
-        self.draw_for(n, [])
+        self.assign(n, self.current)
         super().serve_apart(n, *rest)
 
     def refound(self, *rest):
+        self.is_finished = True
         for n in self.nodes:
             n.binary = self.current
-        self.draw_for(self.rng.choice(self.nodes), [])
         super().refound(*rest)
 
     def torn_return(self):
@@ -100,14 +93,14 @@ class MixedWalk(Walk):
         with self.load():
             for _ in range(r.choice([1, 3, 6])):
                 n.flags["background_rate"] = r.choice([None, "8MiB"])
-                self.draw_for(n, self.nodes)
+                self.draw_for(n)
                 n.start()
                 until(n.has_started, 20, 0.01)
                 time.sleep(r.random() * 2)
                 self.need(not n.exited(), n.says)
                 n.stop(r.choice([signal.SIGTERM, signal.SIGKILL]))
             n.flags["background_rate"] = None
-            self.draw_for(n, self.nodes)
+            self.draw_for(n)
             serving(start([n]), 90, self.need)
         self.nodes = everybody
 
@@ -115,23 +108,23 @@ class MixedWalk(Walk):
 @case("mixed-walk")
 @case("mixed-walk-relaxed", durability="relaxed")
 def walk(rig, **flags):
-    """As tools-walk, on a cluster of version 0.1. Each tool and each start of a node draws either program, until the upgrade is finished.
-    Restoring an earlier backup opens it again."""
+    """As tools-walk, on a cluster of the last release. Each tool and each start of a node draws either program, until the upgrade is finished."""
     w = MixedWalk(rig, **flags)
     end = now() + int(os.environ.get("WALK_SECONDS", 200))
     if w.rng.random() < .5:
         w.turn_users_on()
-    steps = "backup backup restore restore recover recover move_all move_one lose_part rehearse lagging roll roll all_go_back finish" + " torn_return" * 4
+    mixed = "backup backup move_one rehearse lagging roll roll all_go_back" + " torn_return" * 4
     while now() < end:
+        steps = mixed + " restore recover move_all lose_part finish finish" * (now() > end - 80)
         w.do(w.rng.choice(os.environ.get("WALK_STEPS", steps).split()) if rig.armed else "backup")
     return f"seed {w.seed}: {dict(w.done)}"
 
 
 @case("go-client-through-an-upgrade")
 def go_client_through_an_upgrade(rig):
-    """Five nodes of version 0.1 are upgraded as the manual says, go back, and are upgraded for good. No write may fail at a client that
+    """Five nodes of the last release are upgraded as the manual says, go back, and are upgraded for good. No write may fail at a client that
     knows all five addresses."""
-    old, new = os.environ["RELEASED_BINARY"], rig.binary
+    old, new = os.environ["PREVIOUS_BINARY"], rig.binary
     rig.binary = old
     nodes = rig.cluster(5, log_retain="1GiB")
     fill(nodes[0], 16)
@@ -150,9 +143,9 @@ def go_client_through_an_upgrade(rig):
 @case("released-node-returns-from-a-new-donor", is_donor_new=True)
 @case("new-node-returns-from-a-released-donor", is_donor_new=False)
 def mixed_return(rig, is_donor_new):
-    """As return-misses-changed-rows, on version 0.1. Just before each return, either the absent node or the others get the new program,
+    """As return-misses-changed-rows, on the last release. Just before each return, either the absent node or the others get the new program,
     and afterwards all go back. No sale may be missing. Disarmed, the node is not absent."""
-    old, new = os.environ["RELEASED_BINARY"], rig.binary
+    old, new = os.environ["PREVIOUS_BINARY"], rig.binary
     rig.binary = old
     leader, other, absent = nodes = by_role(rig.cluster(3, memory_limit="256MiB"))
     put_slots(leader, 300_000)
@@ -180,11 +173,12 @@ def contents(*paths):
     return {it: it.read_bytes() for path in paths for it in path.rglob("*") if it.is_file()}
 
 
-@case("released-tools-after-the-finish")
-def released_tools(rig):
-    """After `upgrade finish`, the tools of version 0.1 must make no backup, and must refuse a backup and a disk, and change nothing
+@case("released-tools-after-the-finish", program="RELEASED_BINARY")
+@case("previous-tools-after-the-finish", program="PREVIOUS_BINARY")
+def released_tools(rig, program):
+    """After `upgrade finish`, the tools of version 0.1, or of the last release, must make no backup, and must refuse a backup and a disk, and change nothing
     in them. That includes a disk that has lost its log, its state, its identity or its FORMAT. Disarmed, those tools do not run."""
-    old, new = os.environ["RELEASED_BINARY"], rig.binary
+    old, new = os.environ[program], rig.binary
     rig.binary = old
     nodes = rig.cluster(3)
     fill(nodes[0], 8)

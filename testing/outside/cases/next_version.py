@@ -1,4 +1,5 @@
-"""Rolling upgrades. NEXT_BINARY names a build with the made-up next version, which `make outside` provides."""
+"""Rolling upgrades. They go from the last release in PREVIOUS_BINARY to this build. Without that, they go from this build to
+the one in NEXT_BINARY, which has the made-up next version."""
 import json
 import os
 import signal
@@ -17,7 +18,9 @@ REFUSALS = ("A newer release", "an upgrade has been finished")
 
 def programs(rig):
     """Returns the old program and the new one. The operator's commands use the new one from now on."""
-    new = os.path.abspath(control(os.environ.get("NEXT_BINARY"), "NEXT_BINARY is not set"))
+    if previous := os.environ.get("PREVIOUS_BINARY"):
+        return os.path.abspath(previous), rig.binary
+    new = os.path.abspath(control(os.environ.get("NEXT_BINARY"), "neither PREVIOUS_BINARY nor NEXT_BINARY is set"))
     old, rig.binary = rig.binary, new
     return old, new
 
@@ -193,20 +196,11 @@ def finish_waits_for_every_member(rig):
     return "it was refused four times, and then went through"
 
 
-@case("go-back-after-a-recovery")
-def go_back_after_a_recovery(rig):
-    """In an unfinished upgrade, the new program recovers the cluster from one disk. Every node must then be able to go back.
-    Once the upgrade is finished, the old program must still restore the backup that the new one took before that."""
+@case("go-back-by-an-earlier-backup")
+def go_back_by_an_earlier_backup(rig):
+    """Once the upgrade is finished, the old program must refuse the disks, and still restore the backup that the new one took before that."""
     old, new = programs(rig)
-    seed, *others = nodes = old_cluster(rig, old, 3)
-    roll(nodes, new)
-    sold = sell(seed)
-    outrun(nodes)
-    stop(serving(nodes))
-    control(rig.recover(seed) and all(rig.recover(n, "--rejoin") for n in others), "no recovery")
-    rig.boot(nodes)
-    roll(nodes, old)
-    still_shows(nodes, sold)
+    seed, *_ = nodes = old_cluster(rig, old, 3)
     roll(nodes, new)
     sold, backup = sell(seed, 70), rig.backup(nodes)
     insist(finish, rig, nodes)
@@ -219,4 +213,4 @@ def go_back_after_a_recovery(rig):
         n.wipe()
     require(rig.restore(seed, backup), seed.says)
     still_shows(rig.boot(nodes), sold)
-    return "the old program served the recovered cluster, and the earlier backup"
+    return "the old program served the earlier backup"

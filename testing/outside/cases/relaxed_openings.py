@@ -1,8 +1,6 @@
 """Looks for a sound relaxed node that sets its data aside, or halts, because of its record of who opened each term."""
 import collections
 import itertools
-import json
-import os
 import random
 import re
 import signal
@@ -13,34 +11,21 @@ from rig import background, control, each, endpoints, now, sh, until
 
 from cases import case
 
-from .record import CRASHES, Machine, Run
+from .record import CRASHES, Run
 
 COMPLAINTS = r".*(?:aside to rejoin|has halted|had another entry|lacks that entry|another entry than).*"
-
-
-class EitherProgram(Machine):
-    def start(self, *command):
-        self.binary = self.draw_program()
-        super().start(*command)
 
 
 @case("relaxed-openings-3", count=3)
 @case("relaxed-openings-5", count=5)
 @case("relaxed-openings-2", count=2)
 def walk(rig, count):
-    """Relaxed voters lose power, crash, fetch states, run version 0.1 for a while, and are recovered and restored, in random order.
+    """Relaxed voters lose power, crash, fetch states, and are recovered and restored, in random order.
     None may set its data aside or halt. Every sale outside `possible_loss` must stand on every node, and no slot may be sold twice."""
-    class Walk(Run):
-        machine = EitherProgram
-    run = Walk(rig, count, "relaxed", megabytes=700, memory_limit="256MiB", segment_size="2MiB", log_retain="4MiB")
-    rng, nodes, old = run.rng, run.nodes, control(os.environ.get("RELEASED_BINARY"), "RELEASED_BINARY is not set")
-    rig.expects_differing_rows = True  # version 0.1 can miss rows
-    may_go_back, sales, done, slots = [True], [], collections.Counter(), itertools.count()
-    for n in nodes:
-        n.draw_program = lambda: old if may_go_back[0] and rng.random() < 0.3 else None
-    draw, nodes[0].draw_program = nodes[0].draw_program, lambda: old  # otherwise the cluster may begin at the new version
+    run = Run(rig, count, "relaxed", megabytes=700, memory_limit="256MiB", segment_size="2MiB", log_retain="4MiB")
+    rng, nodes = run.rng, run.nodes
+    sales, done, slots = [], collections.Counter(), itertools.count()
     rig.boot(nodes)
-    nodes[0].draw_program = draw
     run.heal()
 
     def buy(number):
@@ -84,10 +69,7 @@ def walk(rig, count):
         backup = rig.backup(nodes, f"backup-{now()}")
         run.move_leader(nodes)
         run.kill(nodes)
-        seed, draw = (n := rng.choice(nodes)), n.draw_program
-        seed.draw_program = lambda: None
-        control(rig.restore(seed, backup), seed.says)
-        seed.draw_program = draw
+        control(rig.restore(seed := rng.choice(nodes), backup), seed.says)
         sh("rm", "-rf", backup)
         refound(seed)
 
@@ -116,20 +98,12 @@ def walk(rig, count):
     def episode():
         run.episode(CRASHES + ["cut_power"] * 5) if count > 2 else blackout()
 
-    def finish():
-        if now() > run.began + 100:
-            may_go_back[0] = False
-            for n in nodes:
-                run.restart([n])
-                run.heal()
-            done["finished"] += rig.attempt("upgrade", "finish", "--endpoints", endpoints(nodes))
-
     for number in range(4):
         background(buy, number)
-    steps = [recover, restore, elections, absence, blackout, blackout, episode, episode, episode, finish] + [lose_log] * (count > 2)
+    steps = [recover, restore, elections, absence, blackout, blackout, episode, episode, episode] + [lose_log] * (count > 2)
     while now() < run.began + 200:
         step = rng.choice(steps) if rig.armed else elections
-        run.note(step.__name__, [json.dumps(n.binary) for n in nodes])
+        run.note(step.__name__)
         step()
         done[step.__name__] += 1
         check()

@@ -1,7 +1,6 @@
 """Campaigns that are given up and repeated. With CONTROL_ETCD=PROGRAM, they go to a real etcd."""
 
 import os
-import signal
 import subprocess
 import time
 
@@ -9,8 +8,8 @@ import grpc
 from cases import case
 from cases.locks_and_streams import ELECTION, build_go, call, grant, three
 from cases.stale_campaigns import Link
-from etcd import Client, Message, encode, get_op, txn
-from rig import Node, Rig, by_role, control, endpoints, insist, require, serving, start, until
+from etcd import Client, Message, encode
+from rig import Node, Rig, control, insist, require, until
 
 ELECTOR = """package main
 
@@ -168,46 +167,3 @@ def three_values(rig: Rig) -> str:
         it.cancel()
     require(until(lambda: len(insist(n.etcd.get, "e/").rows()) == 1, 5), "it has cancelled all its calls, and is still queued")
     return "it has left"
-
-
-@case("adopted-key-is-withdrawn-after-the-upgrade", value="new")
-@case("released-leader-hides-an-adoption", value="old")
-def adopted_before_the_upgrade(rig: Rig, value: str) -> str:
-    """A `Campaign` waits in third place at an upgraded node. Under a leader of version 0.1 (disarmed: after the upgrade), Go's election
-    adopts its key, and proclaims its value if that is new. The upgrade is finished, the second leaves, and the call is cancelled. The key must stay,
-    or that election would win without it. RELEASED_BINARY is version 0.1."""
-    nodes = rig.nodes(3, log_retain=None)
-    for n in nodes:
-        n.binary = os.environ["RELEASED_BINARY"]
-    leader, near, far = by_role(rig.boot(nodes))
-    def upgrade(n: Node) -> None:
-        n.stop(signal.SIGTERM)
-        n.binary = None
-        serving(start([n]))
-    def queue() -> dict:
-        return insist(near.etcd.get, "e/").rows()
-    def adopt() -> None:
-        put = encode((2, encode((1, key), (2, value), (3, lease))))
-        control(not insist(near.etcd.call, "KV/Txn", txn(put, if_absent=key, otherwise=[get_op(key)])).one(2), "the key was missing")
-        if value != "old":
-            insist(near.etcd.call, "KV/Txn", txn(put))
-    upgrade(near)
-    upgrade(far)
-    control(by_role(nodes)[0] is leader, "the leader has changed")
-    calls = []
-    for name in "holder", "second", "old":
-        calls.append(campaign(near.etcd, lease := grant(near, 600), name))
-        control(until(lambda: len(queue()) == len(calls), 10), "the call has not joined")
-    key = f"e/{lease:x}"
-    if rig.armed:
-        adopt()
-    upgrade(leader)
-    control(until(lambda: rig.attempt("upgrade", "finish", "--endpoints", endpoints(nodes)), 60), "not finished")
-    if not rig.armed:
-        adopt()
-    for it in calls[1:]:
-        time.sleep(2)
-        control(it.cancel(), "a call has ended")
-    time.sleep(3)
-    require(value.encode() in queue().values(), "the key of the waiting election is gone")
-    return "the key stays"

@@ -1,6 +1,5 @@
 """A relaxed witness of a term that was opened twice, whose record does not show that."""
 
-import os
 import signal
 import time
 
@@ -9,16 +8,12 @@ from etcd import encode
 from rig import Rig, control, insist, outrun, premise, require, serving, sh, start, stop, term, until
 
 
-@case("relaxed-witness-crashes-soon-after-an-election", way="crash")
-@case("relaxed-witness-ran-the-released-version", way="released")
-def unrecorded_opening(rig: Rig, way: str) -> str:
+@case("relaxed-witness-crashes-soon-after-an-election")
+def unrecorded_opening(rig: Rig) -> str:
     """Four of five relaxed voters go back to copies from an orderly stop, open a term again, sell the slots again, get new disks and trim
-    their logs. The fifth has the first sales. It was killed just after them, or ran version 0.1 (disarmed: it was stopped, and did not).
+    their logs. The fifth has the first sales. It was killed just after them (disarmed: it was stopped).
     When it returns, it must set them aside or halt."""
     *voters, x = nodes = rig.nodes(5, durability="relaxed", election_timeout=None)
-    if way == "released" and rig.armed:
-        for n in nodes:
-            n.binary = control(os.environ.get("RELEASED_BINARY"), "RELEASED_BINARY is not set")
     rig.boot(nodes)
     stop(nodes, signal.SIGTERM)
     for n in voters:
@@ -27,12 +22,10 @@ def unrecorded_opening(rig: Rig, way: str) -> str:
     for i in range(50):
         insist(x.etcd.claim, f"slot/{i}", "alice" * 100)
     first_term = term(nodes)
-    if way == "crash" and rig.armed:
+    if rig.armed:
         time.sleep(0.3)
         x.stop()
     stop(nodes, signal.SIGTERM)
-    for n in nodes:
-        n.binary = None
     for n in voters:
         n.power_off()
         sh("rm", "-r", n.dir)

@@ -113,13 +113,19 @@ pub fn write_log(
 
 #[tokio::test]
 async fn a_stored_data_directory_and_backup_are_still_read() {
-    for archive in [READABLE, "state-2-identity-1", "state-2", "state-3", "state-4"] {
+    for archive in [READABLE, "state-2-identity-1", "state-2", "state-3", "state-4", "state-6"] {
         assert_is_read(archive).await;
     }
 }
 
 async fn assert_is_read(archive: &str) {
     let (mut cluster, backup) = unpack(archive).await;
+    // Since version 0.1, a disk keeps its id only at its own address.
+    let _lock = (archive == "state-6").then(|| {
+        cluster.nodes[0] = Node::new("n1", cluster.dir.path(), "127.0.0.1", 22979);
+        Cluster::list_as_members(&mut cluster.nodes, "");
+        crate::upgrade::lock_addresses("node")
+    });
     let dir = cluster.nodes[0].data_dir.display().to_string();
     tidemark(&format!("verify {dir}")).await.unwrap();
     // Unpacking has made a copy of the directory, and a copy does not vote until it is adopted.
@@ -129,7 +135,8 @@ async fn assert_is_read(archive: &str) {
     let converted = cluster.nodes[0].messages().contains("converting the state");
     assert_eq!(converted, archive.starts_with("state-2"));
     let marker = fs::read_to_string(Path::new(&dir).join("state/FORMAT")).unwrap();
-    assert_says(&marker, "tidemark state 5 ");
+    // Only a cluster of version 10 raises its version by itself.
+    assert_says(&marker, if archive == "state-6" { "state 6 " } else { "state 7 " });
 
     tidemark(&format!("verify {}", backup.display())).await.unwrap();
     let mut restored = Cluster::plan(1, "127.0.0.1", "");

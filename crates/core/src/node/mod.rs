@@ -13,6 +13,7 @@ use crate::boot::{self, Storage};
 use crate::call::Answer;
 use crate::chores::{Chore, Chores, Moment};
 use crate::departure::Departure;
+use crate::first_version::serves_nothing;
 use crate::input::Input;
 use crate::leases::Expiry;
 use crate::message::PeerMessage;
@@ -274,7 +275,7 @@ impl<C: Client> Core<C> {
         for (chore, answer) in router.outbox().drain_chore_answers() {
             chores.handle_answer(chore, answer);
         }
-        if replica.is_leader() {
+        if replica.is_leader() && !serves_nothing(&replica.identity().membership) {
             for (id, request, allowance) in chores.poll() {
                 router.handle_chore(replica, id, request, allowance);
             }

@@ -29,6 +29,7 @@ use crate::applying::Applying;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, ChoreId, Operation, Origin, Reply};
 use crate::chores::Leading;
 use crate::failure::Failure;
+use crate::first_version::{NOTHING_IS_SERVED, is_for_operators, serves_nothing};
 use crate::forwarding::{CostlyPeerCalls, Forwards, Outgoing, RequestIds};
 use crate::leases::Stopwatch;
 use crate::message::PeerMessage;
@@ -132,6 +133,11 @@ impl Router {
 
     pub fn leading(&mut self, replica: &mut Replica) -> Option<Leading> {
         self.follow_term(replica);
+        // No lease can be renewed, so none may grow older.
+        if serves_nothing(&replica.identity().membership) {
+            self.stopwatch.restart();
+            return None;
+        }
         let (term, millis) = (replica.term(), self.stopwatch.millis());
         let (last_grant, last_clear) = (self.last_grant, self.writes.last_clear());
         replica.may_evaluate().then_some(Leading { term, millis, last_grant, last_clear })
@@ -265,6 +271,10 @@ impl Router {
         }
         if call.cancellation.is_cancelled() {
             return self.answer(call.origin, Err(Refusal::Cancelled.into()));
+        }
+        if serves_nothing(&replica.identity().membership) && !is_for_operators(&call.operation) {
+            let failure = Failure::Unavailable(NOTHING_IS_SERVED.to_owned());
+            return self.answer(call.origin, Err(failure));
         }
         if !replica.may_answer() {
             return self.route_without_state(replica, call);

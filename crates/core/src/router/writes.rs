@@ -7,6 +7,7 @@ use tidemark_replica::{ELECTION_TICKS, Replica, Sample};
 use super::{Router, context_of};
 use crate::admin;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, Operation};
+use crate::first_version::serves_nothing;
 use crate::message::PeerMessage;
 use crate::output::Output;
 use crate::reads::Waiter;
@@ -25,6 +26,7 @@ impl Router {
         self.follow_term(replica);
         if replica.is_leader()
             && replica.may_answer()
+            && !serves_nothing(&replica.identity().membership)
             && !replica.refuses_puts()
             && self.fences.admits_all(&writes, replica.term())
             && self.writes.has_room_for_all(&writes)

@@ -43,7 +43,7 @@ pub struct Seed {
     pub root: u64,
     /// What was lost before this recovery.
     pub(crate) earlier_losses: Losses,
-    /// The version of that cluster, which the new one keeps.
+    /// The version that the new cluster will have.
     #[serde(default = "ClusterVersion::first", skip_serializing_if = "ClusterVersion::is_first")]
     pub version: ClusterVersion,
     /// The names of that cluster's members, past and present. They are not sent to other nodes.

@@ -103,6 +103,7 @@ impl ApiServer {
         listener.tls.warn_if_exposed(listener.client.local_addr()?);
         let readers = RuntimeThread::start("api-readers")?;
         let aside = RuntimeThread::start("api")?;
+        aside.handle().spawn(services::upgrade::leave_first_version(Arc::clone(&backend)));
         let handles = (readers.handle().clone(), aside.handle().clone());
         let service = Arc::new(Service::new(config, backend, metrics, handles.0, handles.1));
         let (stopping, contenders) = (service.stopping.clone(), service.contenders.clone());

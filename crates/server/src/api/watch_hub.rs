@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_core::Failure;
+use tidemark_core::first_version::NOTHING_IS_SERVED;
 use tidemark_core::watch::{Batch, Hub, PreviousValues, Read, StreamId, Turn, Wanted};
 use tidemark_etcd::pb;
 use tidemark_kv::auth::Principal;
 use tidemark_kv::{Command, Compacted, GetCompacted};
-use tidemark_replica::{ClusterVersion, WatchLimit, WatchRefusal};
+use tidemark_replica::{WatchLimit, WatchRefusal};
 use tidemark_scheduler::Class;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
@@ -277,9 +278,9 @@ impl WatchHub {
 
     /// Reads the entry just before the log from another member, if that is the one wanted and any has it.
     async fn read_base(&self, wanted: Wanted) -> Option<Result<Read, Failure>> {
-        let Backend { log, status, handshake, .. } = &*self.backend;
+        let Backend { log, handshake, .. } = &*self.backend;
         let base = log.terms().base();
-        if base.index != wanted.first() || status.membership().version < ClusterVersion::SECOND {
+        if base.index != wanted.first() {
             return None;
         }
         Some(match base_entry::fetch(handshake, base).await {
@@ -306,6 +307,9 @@ async fn read_compacted(backend: Arc<Backend>) -> Result<u64, Failure> {
 /// Stock clients take `UNAVAILABLE` as a cue to resume the watch, silently and for ever. That is
 /// right for a node that will be back, and would hide the error of one that will not.
 pub(super) fn access(backend: &Backend) -> Result<WatchLimit, Failure> {
+    if backend.status.serves_nothing() {
+        return Err(Failure::Unavailable(NOTHING_IS_SERVED.to_owned()));
+    }
     backend.watch_limit.borrow().map_err(|refusal| match refusal {
         WatchRefusal::NotAMember => Failure::Rejected(
             "this node is not a member of the cluster, so it has no events: watch a member".into(),

@@ -4,9 +4,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidemark_core::first_version::NOTHING_IS_SERVED;
 use tidemark_core::status::{Status, TransferStatus};
 use tidemark_replica::{DiskId, ELECTION_TICKS, Replica, Stall, Waiting};
-use tidemark_store::Store;
+use tidemark_store::{RECONCILED_VERSION, Store};
 
 use crate::config::{Config, Durability};
 use crate::observe::metrics::Metrics;
@@ -175,13 +176,7 @@ impl StatusReporter {
             ));
         }
 
-        status.differing_rows = self.sources.store.differing_rows();
-        status.warnings.extend(comparison::alarm(&self.sources.store));
-        for member in &replica.identity().membership.members {
-            let ended_at =
-                self.sources.catch_up.passes.lock().ended_at(status.state_id, member.disk);
-            status.rows_compared_at.extend(ended_at.map(|at| (member.name.to_string(), at)));
-        }
+        self.describe_comparison(replica, &mut status);
 
         let set_aside = self.sources.set_aside.latest();
         status.set_aside_bytes = set_aside.bytes();
@@ -221,6 +216,37 @@ impl StatusReporter {
         self.status.publish(status);
         self.status.set_stale_at(Instant::now() + self.tick + STATUS_DELAY_MAX);
         waiting
+    }
+
+    /// Adds what the comparison of the members' rows has found, and what an upgrade still waits for.
+    fn describe_comparison(&self, replica: &Replica, status: &mut Status) {
+        let (store, identity) = (&self.sources.store, replica.identity());
+        let (members, passes) = (&identity.membership.members, self.sources.catch_up.passes.lock());
+        status.differing_rows = store.differing_rows();
+        status.warnings.extend(comparison::alarm(store));
+        for member in members {
+            let ended_at = passes.ended_at(status.state_id, member.disk);
+            status.rows_compared_at.extend(ended_at.map(|at| (member.name.to_string(), at)));
+        }
+        let others = members.iter().filter(|it| it.disk != identity.disk);
+        let is_unfinished = identity.membership.version < RECONCILED_VERSION;
+        status.upgrade_waits_for = if is_unfinished && status.differing_rows > 0 {
+            Some("the members' rows differ: see the runbook".to_owned())
+        } else if store.is_reconciled() {
+            None
+        } else {
+            Some(passes.describe_first(status.state_id, others.map(|it| (it.disk, &it.name))))
+        };
+        if status.waiting.as_deref() == Some(NOTHING_IS_SERVED) {
+            let behind = status.members_behind_the_program();
+            let obstacle = if behind.is_empty() {
+                let others = || "the other members are comparing their rows".to_owned();
+                status.upgrade_waits_for.clone().unwrap_or_else(others)
+            } else {
+                behind.join(", and ") + ". Start each with this program, or remove it"
+            };
+            status.waiting = Some(format!("{NOTHING_IS_SERVED}. For now, {obstacle}"));
+        }
     }
 }
 

@@ -113,6 +113,11 @@ impl SharedStatus {
         self.membership.lock().clone()
     }
 
+    /// Whether that is of a cluster which [serves nothing](tidemark_core::first_version).
+    pub fn serves_nothing(&self) -> bool {
+        tidemark_core::first_version::serves_nothing(&self.membership.lock())
+    }
+
     pub fn latest(&self) -> Status {
         self.status.lock().clone()
     }

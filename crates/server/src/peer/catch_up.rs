@@ -6,9 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_formats::ClusterVersion;
 use tidemark_log::{Cut, Entry, Index, Position, Reader};
-use tidemark_replica::{DiskId, Losses};
+use tidemark_replica::{DiskId, Losses, Membership};
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{StagedCheckpoint, Store};
 use tokio::runtime::Handle;
@@ -80,6 +79,10 @@ impl CatchUp {
         runtime: &Handle,
     ) -> Self {
         store.repair_from(Arc::new(ValueClient::new(config, handshake.clone(), runtime)));
+        let disk = handshake.disk;
+        store.recognise_own_memberships(move |encoded| {
+            Membership::decode(encoded).is_ok_and(|it| it.member(disk).is_some())
+        });
         let transfer = Transfer::start(handshake, store, scheduler, runtime);
         let (watched, readable) = (transfer.clone(), events.clone());
         runtime.spawn(async move {
@@ -204,12 +207,7 @@ impl CatchUp {
     pub fn fetch(&self, donors: Vec<DiskId>, at_least: Index, losses: Losses) {
         let (events, expected) = (self.events.clone(), self.events.clone());
         let expect = move |index| expected.post(CatchUpEvent::Expected(index));
-        // While a member may run version 0.1, it can lose rows after any comparison.
-        let store = &self.state_server.store;
-        let has_donor_all_rows = store.cluster_version() >= ClusterVersion::SECOND
-            && self.passes.lock().ended_at(store.source(), donors[0]).is_some();
-        let fetched =
-            self.transfer.clone().fetch(donors, at_least, losses, has_donor_all_rows, expect);
+        let fetched = self.transfer.clone().fetch(donors, at_least, losses, expect);
         self.runtime.spawn(async move {
             let fetched =
                 fetched.await.inspect_err(|error| tracing::warn!("cannot fetch the state {error}"));

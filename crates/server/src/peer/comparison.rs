@@ -1,7 +1,8 @@
 //! Has the store [compare](Store::compare) its rows with those of every other member, page by page and for ever.
 //!
 //! Each node does so for itself, and tells the others what it finds. A member that does not answer holds up only
-//! the pass over its own rows. The first pass of a state is as fast as the scheduler allows.
+//! the pass over its own rows. The first pass of a state is as fast as the scheduler allows. Once it has
+//! ended for every member without a difference, the state is [reconciled](Store::is_reconciled).
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
@@ -10,7 +11,8 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_replica::DiskId;
+use tidemark_formats::ClusterVersion;
+use tidemark_replica::{DiskId, Name};
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{Compared, FIRST_ROW, Page, StateReply, StateRequest, Store, StoreView};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -31,6 +33,8 @@ const PERIOD_SHARE: f64 = 0.25;
 const POLL: Duration = Duration::from_secs(1);
 /// A member that gave no page is left alone for this long.
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// Takes the place of both while the state is not reconciled, since an upgrade waits for that.
+const HASTY_PAUSE: Duration = Duration::from_millis(200);
 /// The first wait for one of the two states to catch up. It doubles each time.
 const FIRST_WAIT: Duration = Duration::from_millis(5);
 /// No record has so high a key.
@@ -40,6 +44,12 @@ const BEYOND_ALL: &[u8] = &[u8::MAX];
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Passes {
     state: u64,
+    /// Whether they may count towards its reconciliation after a restart. They may not if a member could have run version
+    /// 0.1 since they began, or if they have met a difference, whose list the operator may delete meanwhile.
+    #[serde(default)]
+    are_lasting: bool,
+    #[serde(skip)]
+    awaits_backfill: bool,
     /// By the ids of their disks.
     members: BTreeMap<u64, Pass>,
 }
@@ -50,6 +60,9 @@ struct Pass {
     next: Option<Vec<u8>>,
     /// When the last one ended, in seconds since 1970.
     ended_at: Option<u64>,
+    /// About how much of the first pass is done.
+    #[serde(skip)]
+    percent: u64,
 }
 
 impl Passes {
@@ -57,13 +70,32 @@ impl Passes {
     pub fn ended_at(&self, state: u64, member: DiskId) -> Option<u64> {
         self.members.get(&member.0).filter(|_| state == self.state)?.ended_at
     }
+
+    /// In plain words: how far that `state` has been compared with those of these members whose first pass has not ended.
+    pub fn describe_first<'a>(
+        &self,
+        state: u64,
+        members: impl Iterator<Item = (DiskId, &'a Name)>,
+    ) -> String {
+        if self.awaits_backfill {
+            return "it is adding hashes to its old rows".to_owned();
+        }
+        let describe = |(disk, name): (DiskId, _)| {
+            let pass = self.members.get(&disk.0).filter(|_| state == self.state);
+            format!("{}% with {name}", pass.map_or(0, |it| it.percent))
+        };
+        let unfinished = members.filter(|(disk, _)| self.ended_at(state, *disk).is_none());
+        let each: Vec<String> = unfinished.map(describe).collect();
+        let colon = if each.is_empty() { "" } else { ": " };
+        format!("it is comparing its rows{colon}{}", each.join(", "))
+    }
 }
 
 pub(super) struct Comparison {
     pub handshake: Handshake,
     pub store: Arc<Store>,
     pub scheduler: Scheduler,
-    /// Without a scrub, nothing is compared.
+    /// Without a scrub, nothing is compared once the state is reconciled.
     pub scrub: Option<ScrubConfig>,
     pub passes: Arc<Mutex<Passes>>,
     pub passes_file: PathBuf,
@@ -74,12 +106,17 @@ impl Comparison {
     pub async fn run(self: Arc<Self>) {
         let path = self.passes_file.clone();
         if let Ok(Ok(json)) = blocking::run(move || std::fs::read(path)).await {
-            *self.passes.lock() = serde_json::from_slice(&json).unwrap_or_default();
+            let saved = serde_json::from_slice::<Passes>(&json).ok();
+            let believed = saved.filter(|it| it.are_lasting || self.store.is_reconciled());
+            *self.passes.lock() = believed.unwrap_or_default();
         }
+        self.passes.lock().awaits_backfill = true;
+        self.finish_backfill().await;
+        self.passes.lock().awaits_backfill = false;
         let (mut tasks, mut saved_at) = (HashMap::new(), Instant::now());
         let mut is_alarmed = false;
         loop {
-            sleep(POLL).await;
+            sleep(self.hastened(POLL)).await;
             let alarm = alarm(&self.store);
             if !std::mem::replace(&mut is_alarmed, alarm.is_some())
                 && let Some(alarm) = alarm
@@ -89,33 +126,65 @@ impl Comparison {
             let (is_released, state) = (self.is_released().await, self.store.source());
             if is_released || self.passes.lock().state != state {
                 tasks.clear();
-                *self.passes.lock() = Passes { state, ..Passes::default() };
+                let are_lasting = self.store.cluster_version() >= ClusterVersion::OLDEST_SERVED;
+                *self.passes.lock() = Passes { state, are_lasting, ..Passes::default() };
             }
-            let Some(scrub) = self.scrub else { continue };
-            let own = self.handshake.disk;
-            let Some(members) = self.handshake.roster.borrow().value_partners(own) else {
+            self.passes.lock().are_lasting &= !is_alarmed;
+            let is_wanted = self.scrub.is_some() || !self.store.is_reconciled();
+            let members = self.handshake.roster.borrow().value_partners(self.handshake.disk);
+            let Some(members) = members.filter(|_| is_wanted) else {
                 tasks.clear();
                 continue;
             };
             tasks.retain(|member, _| members.contains(member));
             self.passes.lock().members.retain(|disk, _| members.iter().any(|it| it.0.0 == *disk));
+            let has_just_ended = self.reconcile(state, members.iter().map(|it| it.0));
             for member in members {
                 // A task ends when its set is dropped.
                 tasks.entry(member.clone()).or_insert_with(|| {
                     let link = || Link::new(member.clone(), Purpose::Values);
                     let mut tasks = tokio::task::JoinSet::new();
-                    tasks.spawn(self.clone().follow(link(), state, scrub));
+                    tasks.spawn(self.clone().follow(link(), state));
                     tasks.spawn(self.clone().report_differences(link()));
                     tasks
                 });
             }
-            if saved_at.elapsed() >= SAVING_INTERVAL {
-                let (path, passes) = (self.passes_file.clone(), self.passes.lock().clone());
+            if has_just_ended || saved_at.elapsed() >= SAVING_INTERVAL {
+                let (path, mut passes) = (self.passes_file.clone(), self.passes.lock().clone());
+                passes.are_lasting &= self.store.differing_rows() == 0;
                 let _ =
                     blocking::run(move || std::fs::write(path, serde_json::to_vec(&passes)?)).await;
                 saved_at = Instant::now();
             }
         }
+    }
+
+    fn hastened(&self, pause: Duration) -> Duration {
+        if self.store.is_reconciled() { pause } else { HASTY_PAUSE }
+    }
+
+    /// A cluster that serves nothing first gives every row the hash of its value, so that those are compared too.
+    async fn finish_backfill(&self) {
+        let store = &self.store;
+        while store.cluster_version() < ClusterVersion::OLDEST_SERVED && !store.is_reconciled() {
+            let store = store.clone();
+            if !blocking::run(move || store.hurry_backfill()).await.unwrap_or(false) {
+                return;
+            }
+        }
+    }
+
+    /// Tells the store if its `state` has now been compared with those of all `members`. Returns whether that is news.
+    fn reconcile(&self, state: u64, mut members: impl Iterator<Item = DiskId>) -> bool {
+        // A pass lists what differs before it ends, so the list is looked at last.
+        let has_just_ended = !self.store.is_reconciled()
+            && members.all(|member| self.passes.lock().ended_at(state, member).is_some())
+            && self.store.differing_rows() == 0;
+        if has_just_ended {
+            self.store.note_reconciled(state);
+            tracing::info!("this node has the same rows as every other member");
+        }
+        has_just_ended
     }
 
     /// Whether the operator has just decided that this node's rows are to be served.
@@ -160,13 +229,13 @@ impl Comparison {
     }
 
     /// Makes one pass after another over a member's rows.
-    async fn follow(self: Arc<Self>, link: Link, state: u64, scrub: ScrubConfig) {
+    async fn follow(self: Arc<Self>, link: Link, state: u64) {
         let mut pass = self.passes.lock().members.get(&link.disk.0).cloned().unwrap_or_default();
-        loop {
+        while self.scrub.is_some() || pass.ended_at.is_none() {
             let from = pass.next.as_deref().unwrap_or(FIRST_ROW);
             let step = timeout(3 * SILENCE_MAX, self.compare_page(&link, from)).await;
             let Ok(Some((next, bytes))) = step else {
-                sleep(RETRY_PAUSE).await;
+                sleep(self.hastened(RETRY_PAUSE)).await;
                 continue;
             };
             let period = ScrubConfig::default().pass_time_max.as_secs_f64() * PERIOD_SHARE;
@@ -176,7 +245,12 @@ impl Comparison {
             if next.is_none() {
                 pass.ended_at =
                     Some(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
-                pause += scrub.rest;
+                pause += self.scrub.unwrap_or_default().rest;
+            }
+            if let Some(next) = next.clone().filter(|_| !self.store.is_reconciled()) {
+                let store = self.store.clone();
+                pass.percent =
+                    blocking::run(move || store.percent_before(&next)).await.unwrap_or(0);
             }
             pass.next = next;
             if self.store.source() != state {
@@ -227,10 +301,10 @@ impl Comparison {
     }
 }
 
-/// Fails if a member that answers promptly knows of differing rows. Otherwise returns those that have answered.
+/// Fails if a member that answers promptly knows of differing rows.
 ///
 /// A has found that C lacks sales, and so gives its state to nobody. If B then asked C, it would lose them too.
-pub(super) async fn check_no_member_objects(handshake: &Handshake) -> std::io::Result<Vec<Link>> {
+pub(super) async fn check_no_member_objects(handshake: &Handshake) -> std::io::Result<()> {
     let members = handshake.roster.borrow().value_partners(handshake.disk).unwrap_or_default();
     let request = &framed(&StateRequest::Page(BEYOND_ALL.into()).encode());
     let ask = async |member| {
@@ -239,12 +313,25 @@ pub(super) async fn check_no_member_objects(handshake: &Handshake) -> std::io::R
             Ok(Ok((StateReply::Declined(why), _))) if why.contains(Store::ROWS_DIFFER) => {
                 Err(std::io::Error::other(format!("from anybody: {} says that {why}", link.name)))
             }
-            Ok(Ok((StateReply::Page(_), _))) => Ok(Some(link)),
-            _ => Ok(None),
+            _ => Ok(()),
         }
     };
-    let answered = futures_util::future::try_join_all(members.into_iter().map(ask)).await?;
-    Ok(answered.into_iter().flatten().collect())
+    futures_util::future::try_join_all(members.into_iter().map(ask)).await.map(drop)
+}
+
+/// Asks every other member whether its state is reconciled, and returns each one's disk and reply. Ask only programs that
+/// know the question.
+pub(crate) async fn ask_who_is_reconciled(
+    handshake: &Handshake,
+) -> Vec<(DiskId, Option<StateReply>)> {
+    let members = handshake.roster.borrow().value_partners(handshake.disk).unwrap_or_default();
+    let request = &framed(&StateRequest::IsReconciled.encode());
+    let ask = async |member| {
+        let link = Link::new(member, Purpose::Values);
+        let reply = timeout(2 * POLL, link.call(handshake, request)).await;
+        (link.disk, reply.ok().and_then(Result::ok).map(|(reply, _)| reply))
+    };
+    futures_util::future::join_all(members.into_iter().map(ask)).await
 }
 
 /// Why a node waits after that has failed.

@@ -166,11 +166,9 @@ impl Transfer {
             fastrand::shuffle(&mut links);
             let began = Instant::now();
             let (transfer, has_choice) = (self.clone(), links.len() > 1);
-            let witnesses = Vec::new();
             let members = Members {
                 transfer,
                 links,
-                witnesses,
                 losses: Losses::default(),
                 has_choice,
                 expect: |_| {},
@@ -225,7 +223,6 @@ impl Transfer {
         donors: Vec<DiskId>,
         at_least: Index,
         losses: Losses,
-        has_donor_all_rows: bool,
         expect: impl Fn(Index) + Send + Sync + 'static,
     ) -> io::Result<StagedCheckpoint> {
         let partners = self.partners();
@@ -243,22 +240,14 @@ impl Transfer {
         links.retain(|link| !self.patience.leaves_alone(link.disk));
         let consent = super::comparison::check_no_member_objects(&self.handshake).await;
         self.progress.lock().is_objected_to = consent.is_err();
-        let is_witness = |link: &Link| link.disk != links[0].disk;
-        let witnesses = consent?.into_iter().filter(is_witness).map(Arc::new).collect();
+        consent?;
         tracing::info!("fetching the state from {name}, as of index {at_least} or later");
 
         // A disk that leaves its cluster's history gets a new id.
         let (history, reserve_bytes) = (self.handshake.disk.0, self.reserve_bytes.load(Relaxed));
-        let plan = FetchPlan {
-            at_least,
-            history,
-            reserve_bytes,
-            takes_what_there_is: false,
-            has_donor_all_rows,
-        };
+        let plan = FetchPlan { at_least, history, reserve_bytes, takes_what_there_is: false };
         let (began, has_choice) = (Instant::now(), partners.len() > 1);
-        let members =
-            Members { transfer: self.clone(), links, witnesses, losses, has_choice, expect, began };
+        let members = Members { transfer: self.clone(), links, losses, has_choice, expect, began };
         let fetched = blocking::run(move || members.transfer.store.fetch(&members, plan))
             .await
             .map_err(|error| io::Error::other(format!("from {name}: {error}")))?;
@@ -317,8 +306,6 @@ impl Transfer {
 struct Members<E> {
     transfer: Arc<Transfer>,
     links: Vec<Arc<Link>>,
-    /// The members that answered as the fetch began, apart from the first donor.
-    witnesses: Vec<Arc<Link>>,
     losses: Losses,
     /// Whether another member could take the place of one that is slow.
     has_choice: bool,
@@ -348,19 +335,10 @@ impl Wait {
 }
 
 impl<E> Members<E> {
-    fn link(&self, number: usize) -> &Arc<Link> {
-        self.links.get(number).unwrap_or_else(|| &self.witnesses[number - self.links.len()])
-    }
-
     /// It fails at once if the node stops, since the runtime then drops the call.
     fn call(&self, donor: usize, request: &StateRequest) -> io::Result<(StateReply, usize)> {
-        let is_witness = donor >= self.links.len();
-        let wait = if is_witness {
-            Wait::Briefly
-        } else {
-            Wait::for_reply(donor, request, self.has_choice)
-        };
-        let (link, request) = (self.link(donor).clone(), framed(&request.encode()));
+        let wait = Wait::for_reply(donor, request, self.has_choice);
+        let (link, request) = (self.links[donor].clone(), framed(&request.encode()));
         let (transfer, (sender, outcome)) = (self.transfer.clone(), mpsc::channel());
         self.transfer.runtime.spawn(async move {
             let call = link.call(&transfer.handshake, &request);
@@ -382,16 +360,12 @@ impl<E: Fn(Index) + Sync> Donors for Members<E> {
         self.links.len()
     }
 
-    fn witness_count(&self) -> usize {
-        self.witnesses.len()
-    }
-
     fn may_have_lost(&self, index: Index) -> bool {
         self.losses.covering(index).is_some()
     }
 
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {
-        let (transfer, link, began) = (&self.transfer, self.link(donor), Instant::now());
+        let (transfer, link, began) = (&self.transfer, &self.links[donor], Instant::now());
         let (reply, bytes) = loop {
             match self.call(donor, request) {
                 Err(error)
@@ -477,7 +451,6 @@ mod tests {
         Members {
             transfer,
             links,
-            witnesses: Vec::new(),
             losses: Losses::default(),
             has_choice: false,
             expect: |_| {},

@@ -30,7 +30,7 @@ use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
 };
 use tidemark_replica::{BootError, ClusterVersion, DiskId, Doubt, Identity, Name, Seed};
-use tidemark_store::{KeySpan, ReadableState, Store, cluster_version_in, list_of_differences};
+use tidemark_store::{KeySpan, ReadableState, Store, list_of_differences};
 
 use self::origin::OwnCluster;
 use self::remains::{
@@ -216,11 +216,6 @@ impl Recovery {
                  volume is mounted and that no data was set aside, recover another node, or restore a backup"
             )));
         };
-        // The state may be ahead of the identity, or have lost its membership.
-        seed.version = seed.version.max(cluster_version_in(&self.data_dir.join("state")));
-        if !remains.missing_spans().is_empty() {
-            guard_missing_spans(&mut seed);
-        }
         // An earlier run has replaced the identity, which alone told the committed entries from the others.
         let earlier = identity.seed.as_ref().filter(|_| identity.mode().is_none());
         let contested = earlier.and_then(|it| it.first_contested).or_else(|| {
@@ -465,14 +460,14 @@ pub(crate) fn name_unnamed_seed(found: &mut Found, name: Name) {
     }
 }
 
-/// Version 0.1 did not [guard](guard_missing_spans) the seeds that it made, so a node does that as it starts on one.
-pub(crate) fn guard_old_seed(found: &mut Found, has_missing_spans: impl FnOnce() -> bool) {
+/// A seed that an earlier program has made gets the [version](open_as_seed) of this one's seeds, as its node starts.
+pub(crate) fn raise_old_seed(found: &mut Found) {
     if let Ok(Some(mut identity)) = identity_in(found)
         && identity.mode().is_none()
         && let Some(seed) = &mut identity.seed
-        && has_missing_spans()
+        && seed.version < ClusterVersion::NEWEST
     {
-        guard_missing_spans(seed);
+        seed.version = ClusterVersion::NEWEST;
         found.meta.host = identity.encode();
     }
 }
@@ -550,12 +545,9 @@ fn identity_in(found: &Found) -> Result<Option<Identity>, BootError> {
     Ok((!host.is_empty()).then(|| Identity::decode(host)).transpose()?)
 }
 
-/// A seed with missing spans makes a cluster that version 0.1 cannot join, since that would sell their slots again.
-fn guard_missing_spans(seed: &mut Seed) {
-    seed.version = seed.version.max(ClusterVersion::SECOND);
-}
-
-fn open_as_seed(found: Found, name: Name, seed: Seed) -> Result<Log, NodeError> {
+/// A seed's cluster has the newest version, whatever its state had. All its members copy that one state, so their rows agree.
+fn open_as_seed(found: Found, name: Name, mut seed: Seed) -> Result<Log, NodeError> {
+    seed.version = ClusterVersion::NEWEST;
     let identity = Identity::of_seed(name, DiskId::random(&mut fastrand::Rng::new()), seed);
     let meta = Meta { term: found.meta.term, vote: None, host: identity.encode() };
     // The seed may be a copy, whose original goes on with the same runtime directory.

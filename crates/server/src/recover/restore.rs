@@ -16,10 +16,10 @@ use std::sync::Arc;
 use tidemark_core::LogDirectory;
 use tidemark_kv::Quarantine;
 use tidemark_replica::{Membership, Seed};
-use tidemark_store::{Backup, Store, StoreConfig, StoreError, cluster_version_in, verify_state};
+use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
 
 use super::remains::unknown_membership;
-use super::{LogFiles, guard_missing_spans, identity_in, open_as_seed, refused};
+use super::{LogFiles, identity_in, open_as_seed, refused};
 use crate::config::Config;
 use crate::directory_lock::DirectoryLock;
 use crate::error::NodeError;
@@ -66,10 +66,6 @@ pub fn restore(
         seed.ok_or_else(|| refused("this backup does not say which cluster it is of"))?;
     // It may be a local backup of a seed, or lack rows.
     seed.first_lost = store.first_lost()?.map_or(seed.first_lost, |it| it.min(seed.first_lost));
-    seed.version = seed.version.max(cluster_version_in(&config.state_dir()));
-    if !backup.missing_spans()?.is_empty() {
-        guard_missing_spans(&mut seed);
-    }
     let quarantine = store.planned_quarantine()?;
     drop(store);
     let found = LogFiles(config.for_log()).examine()?;

@@ -84,6 +84,10 @@ impl Store {
                 self.factory.differences.adopt(ranges)?;
                 StateReply::Differences
             }
+            StateRequest::IsReconciled => {
+                self.check_rows_agree()?;
+                StateReply::IsReconciled(self.is_reconciled())
+            }
             StateRequest::Page(ref from) => StateReply::Page(
                 self.unopened().map_or_else(|| self.view().page(from), |it| it.page(from)),
             ),

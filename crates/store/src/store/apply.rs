@@ -16,7 +16,7 @@ use crate::database::stats::StoreStats;
 use crate::database::view::StoreView;
 use crate::error::StoreError;
 use crate::format::raise_format_file;
-use crate::repair::loss::{KeySpan, quarantine_of};
+use crate::repair::loss::quarantine_of;
 use crate::repair::unswept::Unswept;
 use crate::rows::rocks::layout::{
     Batch, ENDED_LEASES_KEY, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of,
@@ -66,11 +66,6 @@ impl Store {
         let (view, policy) = (self.view(), self.policy());
         let added = quarantine_of(&view.gaps()?, &view.ended_leases()?);
         Ok(policy.quarantine().union(&added).with_users(policy.has_users_besides_root()))
-    }
-
-    /// Whether this is the state of a seed that a rescue has left with missing spans.
-    pub fn is_seed_with_missing_spans(&self) -> Result<bool, StoreError> {
-        Ok(!KeySpan::all_of(&self.view().gaps()?).is_empty())
     }
 
     /// Jumps ahead to a membership entry at `position`, as if no entries lay between, and takes a
@@ -161,7 +156,7 @@ impl Store {
         if database.rocks.is_flush_due() {
             self.table_flusher.request(&database);
         }
-        if database.rocks.is_split_due() {
+        if database.rocks.is_split_due() || database.reconciliation.is_count_due() {
             self.counter.request(&database);
         }
         if database.wants_sweep.swap(false, std::sync::atomic::Ordering::Relaxed)
@@ -227,7 +222,8 @@ impl Store {
         for entry in entries {
             if entry.kind == kind::MEMBERSHIP {
                 let version = cluster_version_of(&entry.payload);
-                raise_format_file(self.directory.root(), version)
+                self.check_may_reach(version, entry)
+                    .and_then(|()| raise_format_file(self.directory.root(), version))
                     .map_err(|error| database.rocks.fail(error))?;
                 database.note_cluster_version(version);
             }

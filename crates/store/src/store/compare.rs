@@ -5,14 +5,10 @@ use std::sync::Arc;
 
 use super::Store;
 use crate::StateRequest;
-use crate::database::open_rows;
-use crate::database::page::Page;
+use crate::database::page::{LAST_END, Page};
 use crate::database::view::StoreView;
-use crate::error::{At, StoreError};
-use crate::format::format_like;
-use crate::repair::compare::{Compared, Found, compare};
-use crate::rows::rocks::link_snapshot;
-use crate::transfer::{Donors, Search, StagedCheckpoint};
+use crate::error::StoreError;
+use crate::repair::compare::{Compared, FIRST_ROW, Found, compare};
 
 /// The most that a number takes in a request.
 const LENGTH_BYTES_MAX: usize = 10;
@@ -41,40 +37,13 @@ impl Store {
         compared
     }
 
-    /// Sets this state aside if it has rows that `staged` has wrongly dropped. The installation lists them as differing.
-    ///
-    /// Only C has a sale, which A has lost. C returns from A. If it just took A's state, the slot would be sold again.
-    pub(super) fn keep_dropped_rows(
-        &self,
-        staged: &mut StagedCheckpoint,
-        donors: &dyn Donors,
-    ) -> Result<(), StoreError> {
-        let (old, config) = (self.view(), &self.factory.context.config);
-        let (database, applied) = (old.database(), old.progress().position.index);
-        let is_earlier = (1..staged.progress().position.index.0).contains(&applied.0);
-        if !is_earlier || database.rocks.check().is_err() {
-            return Ok(());
+    /// About what share of the rows, in percent, lies before a key at which a pass goes on. This may wait for the disk.
+    pub fn percent_before(&self, key: &[u8]) -> u64 {
+        let ranges = [key, LAST_END].map(|end| rust_rocksdb::Range::new(FIRST_ROW, end));
+        match self.database().rocks.db().get_approximate_sizes(&ranges).as_deref() {
+            Ok(&[before, all]) => 100 * before / (all + 1),
+            _ => 0,
         }
-        let fetched = open_rows(&staged.files, config, &self.factory.cache)?;
-        staged.dropped =
-            Search::new(&old, (&fetched, &staged.listing), donors, &config.scheduler).run()?;
-        if staged.dropped.is_empty() {
-            return Ok(());
-        }
-        let links = self.directory.new_database();
-        self.directory.throw_away(&links)?;
-        database.rocks.flush_and_wait()?;
-        for file in link_snapshot(database.path(), &links)? {
-            let path = links.join(file.name);
-            std::fs::File::open(&path).and_then(|file| file.sync_all()).at(&path)?;
-        }
-        database.blobs.link_into(&links)?;
-        let aside = self.directory.move_aside(&links, format_like(self.directory.root()))?;
-        tracing::error!(
-            "the donor lacks rows that this node has, so its old state is kept in {}",
-            aside.display()
-        );
-        Ok(())
     }
 
     /// The cluster version of the last membership that was applied.

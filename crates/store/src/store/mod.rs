@@ -4,6 +4,7 @@ mod answer;
 mod apply;
 mod compare;
 mod open;
+mod reconcile;
 mod replace;
 mod restore;
 mod trim;
@@ -53,6 +54,9 @@ pub struct Store {
     directory: StateDirectory,
     deleter: Arc<FileDeleter>,
     factory: DatabaseFactory,
+    /// The [source](Self::source) of the database that was here at the open, unless that was empty.
+    found_at_open: Option<u64>,
+    is_own_membership: std::sync::OnceLock<reconcile::MembershipTest>,
     /// The file in `damaged/` that kept that database from opening, if the disk would not read it.
     unread_at_open: Option<PathBuf>,
     /// What can be read of that database, once a mend has looked at it.

@@ -91,6 +91,8 @@ impl Store {
             }),
             rechecker: DatabaseJob::on_demand("state-recheck", super::trim::recheck),
             stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
+            found_at_open: (view.applied().index.0 > 0).then_some(live.source),
+            is_own_membership: OnceLock::new(),
             view: RwLock::new(view),
             writer: Mutex::default(),
             checkpoints: Checkpoints::new(directory.clone(), deleter.clone())?,
@@ -211,11 +213,13 @@ pub(super) fn open_view(
 ) -> Result<StoreView, StoreError> {
     let database = factory.open(generation)?;
     let progress = database.rocks.snapshot_progress()?;
-    let view = StoreView::first(Arc::new(database), progress)?;
+    let database = Arc::new(database);
     // Every start needs these, so any damage is found now, while the caller can still discard the state.
-    if let Some(membership) = view.membership()? {
-        view.database().note_cluster_version(cluster_version_of(&membership.payload));
+    if let Some(membership) = StoreView::first(database.clone(), progress)?.membership()? {
+        database.note_cluster_version(cluster_version_of(&membership.payload));
     }
+    // Only this view is without the counts of a database that is not reconciled.
+    let view = StoreView::first(database, progress)?;
     view.first_lost()?;
     Ok(view)
 }

@@ -52,9 +52,7 @@ impl Store {
             held,
             &self.factory,
         )?;
-        if !plan.has_donor_all_rows {
-            self.keep_dropped_rows(&mut staged, donors)?;
-        }
+        self.keep_dropped_rows(&mut staged, donors)?;
         Ok(staged)
     }
 

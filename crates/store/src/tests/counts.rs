@@ -208,11 +208,27 @@ fn the_counts_of_version_0_1_are_not_believed() {
     assert_eq!(store.view().count(Span::From(b"")), Ok(Some(2)));
 }
 
-/// A known issue. Applying reads no row, and so does not notice that the key is new here.
+/// Applying reads no row, and so does not notice that the key is new here. The earlier program has stored that count.
 #[test]
-#[should_panic = "the count is wrong"]
 fn a_count_is_right_as_soon_as_a_missed_row_is_overwritten() {
-    let dir = tempfile::tempdir().unwrap();
-    let count = with_a_healed_row(dir.path()).view().count(Span::From(b"")).unwrap();
-    assert!(count.is_none_or(|count| count == 2), "the count is wrong");
+    let count = |store: &Store| store.view().count(Span::From(b"")).unwrap();
+    for is_raised in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let store = with_a_healed_row(dir.path());
+        assert_eq!(count(&store), Some(1), "the set-up needs a wrong count");
+        super::reconciliation::record_version(&store, 11);
+        drop(store);
+
+        let store = open(dir.path());
+        split_all_buckets(&store);
+        assert_eq!(count(&store), None);
+        if is_raised {
+            store.apply(&[super::reconciliation::membership(&store, 12)]).unwrap();
+        } else {
+            store.note_reconciled(store.source());
+        }
+        assert_eq!(count(&store), None);
+        super::eventually("a count", || store.poll().is_ok() && count(&store).is_some());
+        assert_eq!(count(&store), Some(2));
+    }
 }

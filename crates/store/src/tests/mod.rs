@@ -19,6 +19,7 @@ mod mend;
 mod missing_spans;
 mod races;
 mod readable;
+mod reconciliation;
 mod rescued_tail;
 mod store;
 mod tables;

@@ -5,14 +5,14 @@
 //! ```text
 //! request = 0 checkpoint value_request | 1 after at_least | 2 checkpoint at_least
 //!         | 3 checkpoint file offset   | 4 checkpoint suspect+1 | 5 key_len key | 6 checkpoint
-//!         | 7 row_request | 8 first last | 30 first last
+//!         | 7 row_request | 8 first last | 30 first last | 21 0
 //! reply   = 0 value_reply | 1 snapshot value_bytes later_bytes table_bytes log_bytes+1
 //!         | 2 listing     | 3 bytes | 4 | 5 reason
 //!         | 6 term index hash is_last (key_len value_len key value)* | 7 listing | 8 row_reply
-//!         | 9 term index hash end | 10 (index term kind payload_len payload)*
+//!         | 9 term index hash end | 10 (index term kind payload_len payload)* | 21 is_reconciled
 //! ```
 //!
-//! Reply 9 is a page without records that ends before a bad block. It needs cluster version 11, as does request 8.
+//! Reply 9 is a page without records that ends before a bad block. Only a program of version 12 knows request 21.
 //!
 //! Numbers are LEB128. The peer transport adds a checksum, but a backup's does not. So the receiver checks
 //! each value and each file, and at last that every row has its value.
@@ -69,7 +69,7 @@ pub enum StateRequest {
         last: Index,
     },
     /// The first entries among these that the log has, or had until damage cut them off. They may have gaps.
-    /// They are for a member that can prove which of them its own log had. Version 0.1 hangs up on this.
+    /// They are for a member that can prove which of them its own log had.
     HeldEntries {
         /// The first that is wanted.
         first: Index,
@@ -78,6 +78,8 @@ pub enum StateRequest {
     },
     /// These ranges of records, by their first and last keys, are known to differ between members.
     Differences(Vec<[Vec<u8>; 2]>),
+    /// Whether the state [is reconciled](crate::Store::is_reconciled). It is declined while rows are known to differ.
+    IsReconciled,
 }
 
 /// The reply to a [`StateRequest`].
@@ -94,6 +96,7 @@ pub enum StateReply {
     Rows(RowReply),
     Entries(Vec<Entry>),
     Differences,
+    IsReconciled(bool),
     /// The donor cannot help now, for this reason.
     Declined(String),
 }
@@ -161,6 +164,7 @@ impl StateRequest {
                 put(&mut out, &[5, from.len() as u64]);
                 out.extend_from_slice(from);
             }
+            Self::IsReconciled => put(&mut out, &[21, 0]),
             Self::RawFiles(checkpoint) => put(&mut out, &[6, checkpoint]),
             Self::Entries { first, last } => put(&mut out, &[8, first.0, last.0]),
             Self::HeldEntries { first, last } => put(&mut out, &[30, first.0, last.0]),
@@ -193,6 +197,9 @@ impl StateRequest {
             let ranges: Option<Vec<_>> =
                 (0..first).map(|_| Some([key()?, key()?]).filter(|it| it.is_sorted())).collect();
             return ranges.filter(|_| bytes.is_empty()).map(Self::Differences);
+        }
+        if kind == 21 {
+            return (first == 0 && bytes.is_empty()).then_some(Self::IsReconciled);
         }
         if kind == 6 {
             return bytes.is_empty().then_some(Self::RawFiles(first));
@@ -234,6 +241,7 @@ impl StateReply {
             Self::Piece(bytes) => [&[3], &bytes[..]].concat(),
             Self::Released => vec![4],
             Self::Differences => vec![20],
+            Self::IsReconciled(is_so) => vec![21, (*is_so).into()],
             Self::Page(page) => encode_page(page),
             Self::Entries(entries) => encode_entries(entries),
             Self::RawFiles(listing) => [&[7], &listing.encode()[..]].concat(),
@@ -278,6 +286,7 @@ impl StateReply {
             }
             10 => Self::Entries(decode_entries(rest)?),
             20 => Self::Differences,
+            21 => Self::IsReconciled(rest == [1]),
             _ => return None,
         })
     }

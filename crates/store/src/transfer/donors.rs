@@ -44,11 +44,6 @@ pub trait Donors: Sync {
         1
     }
 
-    /// How many members can be asked for pages, to check the first donor's rows. Their numbers follow the donors'.
-    fn witness_count(&self) -> usize {
-        0
-    }
-
     /// Whether their cluster has reported a possible loss of the entry at this index.
     fn may_have_lost(&self, _index: Index) -> bool {
         false

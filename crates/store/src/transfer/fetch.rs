@@ -58,8 +58,6 @@ pub struct FetchPlan {
     /// Whether a value that the donors cannot give is recorded as lost. Otherwise a node records it as
     /// missing and a backup fails, unless every member lacks that value.
     pub takes_what_there_is: bool,
-    /// Whether the first donor is known to lack none of the receiver's rows. Otherwise the fetch looks for such rows.
-    pub has_donor_all_rows: bool,
 }
 
 impl FetchPlan {

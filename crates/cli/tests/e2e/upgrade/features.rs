@@ -114,7 +114,13 @@ async fn assert_has_the_present(node: &Node) {
 
 #[tokio::test]
 async fn stored_users_leases_history_and_an_unswept_delete_serve_and_restore() {
-    let (_lock, mut cluster) = unpack(&archive("cluster-5")).await;
+    for name in ["cluster-5", "cluster-6"] {
+        Box::pin(assert_serves_and_restores(name)).await;
+    }
+}
+
+async fn assert_serves_and_restores(name: &str) {
+    let (_lock, mut cluster) = unpack(&archive(name)).await;
     let record = fs::read(cluster.dir.path().join("record")).unwrap();
     let [compacted, kept, _, deleted_at]: [i64; 4] = serde_json::from_slice(&record).unwrap();
     assert_is_unswept(&cluster, deleted_at);

@@ -3,6 +3,7 @@
 //! The stored clusters are tested always. `make upgrade-test` also runs the old program itself, on a larger
 //! scale, and stores new samples if it is asked to.
 
+mod comparison;
 mod features;
 mod load;
 mod passwords;
@@ -79,27 +80,11 @@ impl Ending {
 #[tokio::test]
 async fn a_stored_cluster_serves_every_key_revision_and_event_and_its_backup_restores() {
     for ending in [Ending::Stopped, Ending::Killed] {
-        for name in ["cluster-4", "cluster-5"] {
+        for name in ["cluster-4", "cluster-5", "cluster-6"] {
             let (_lock, mut cluster) = unpack(&ending.archive(name)).await;
             assert_upgrades(&mut cluster, STORED).await;
         }
     }
-}
-
-#[tokio::test]
-async fn an_upgrade_is_not_finished_while_a_member_knows_of_differing_rows() {
-    let (_lock, mut cluster) = unpack(&Ending::Stopped.archive("cluster-5")).await;
-    cluster.start_all().await;
-    crate::differences::raise_alarm(&mut cluster.nodes[1]).await;
-    let finish = format!("upgrade finish --endpoints {}", cluster.endpoints());
-    let is_refused = async || {
-        let why = tidemark(&finish).await.expect_err("the upgrade was finished");
-        if why.contains("of the members' rows differ") { Ok(()) } else { Err(why) }
-    };
-    eventually("a refusal", is_refused).await;
-    fs::remove_file(cluster.nodes[1].data_dir.join("state/DIFFERENCES")).unwrap();
-    let done = eventually("the finish", async || tidemark(&finish).await).await;
-    assert!(done.contains("is now at version"), "{done}");
 }
 
 async fn unpack(archive: &Path) -> (File, Cluster) {
@@ -135,10 +120,16 @@ async fn a_cluster_that_ends_under_load_serves_every_key_revision_and_event_and_
     }
 }
 
-/// Members keep their addresses in an upgrade. The lock keeps other runs of these tests off them.
-fn plan_at_stored_addresses() -> (File, Cluster) {
-    let lock = File::create(std::env::temp_dir().join("tidemark-stored-cluster.lock")).unwrap();
+/// Members keep their addresses in an upgrade. The lock keeps other runs of these tests off those of a kind of sample.
+pub fn lock_addresses(kind: &str) -> File {
+    let path = std::env::temp_dir().join(format!("tidemark-stored-{kind}.lock"));
+    let lock = File::create(path).unwrap();
     lock.lock().unwrap();
+    lock
+}
+
+fn plan_at_stored_addresses() -> (File, Cluster) {
+    let lock = lock_addresses("cluster");
     let mut cluster = Cluster::plan(0, "127.0.0.1", "");
     let node = |k| Node::new(&format!("n{k}"), cluster.dir.path(), "127.0.0.1", 9700 + 10 * k);
     cluster.nodes = (1..=STORED.nodes).map(node).collect();
@@ -211,13 +202,27 @@ async fn assert_upgrades(cluster: &mut Cluster, scale: Scale) {
     assert!(unapplied.iter().any(|count| *count > 0), "every entry was applied");
     let files_before: Vec<_> = cluster.nodes.iter().map(large_files_and_tables).collect();
 
-    cluster.start_all().await;
+    // A node takes a snapshot once it has compared its rows with every member's, and that may begin a compaction. So its
+    // tables are looked at while one member is missing.
+    let last = cluster.nodes.len() - 1;
+    for (number, before) in files_before.iter().enumerate() {
+        if number == last {
+            cluster.nodes[0].freeze();
+        }
+        let node = &mut cluster.nodes[number];
+        node.start();
+        node.await_status("its start", |_| true).await;
+        assert!(before.is_subset(&large_files_and_tables(node)), "{} rewrote files", node.name);
+    }
+    cluster.nodes[0].thaw();
+    cluster.leader().await;
     let filler_bytes = (scale.fillers * FILLER_BYTES) as u64;
     for (node, before) in cluster.nodes.iter().zip(files_before) {
         let read = bytes_read_by(node);
         assert!(read < scale.read_bytes_max, "{} read {read} bytes to start", node.name);
         assert!(before.iter().map(|file| file.len).sum::<u64>() >= filler_bytes);
-        assert!(before.is_subset(&large_files_and_tables(node)), "{} rewrote files", node.name);
+        let after = large_files_and_tables(node);
+        assert!(before.difference(&after).all(|it| it.is_table), "{} rewrote values", node.name);
     }
 
     cluster.acknowledged.clear();
@@ -277,6 +282,7 @@ struct StateFile {
     inode: u64,
     len: u64,
     modified: std::time::SystemTime,
+    is_table: bool,
 }
 
 /// The state's tables, and the blob files that hold the fillers. Others may have garbage to collect.
@@ -287,11 +293,17 @@ fn large_files_and_tables(node: &Node) -> BTreeSet<StateFile> {
         fs::read(path).is_ok_and(|bytes| bytes.chunks_exact(FILLER_BYTES / 2).any(is_uniform))
     };
     let paths = fs::read_dir(database.unwrap()).unwrap().map(|file| file.unwrap().path());
-    paths
-        .filter(|path| path.extension().is_some_and(|it| it == "sst") || has_filler(path))
-        .filter_map(|path| path.metadata().ok())
-        .map(|it| StateFile { inode: it.ino(), len: it.len(), modified: it.modified().unwrap() })
-        .collect()
+    let describe = |path: PathBuf| {
+        let is_table = path.extension().is_some_and(|it| it == "sst");
+        let it = path.metadata().ok().filter(|_| is_table || has_filler(&path))?;
+        Some(StateFile {
+            inode: it.ino(),
+            len: it.len(),
+            modified: it.modified().unwrap(),
+            is_table,
+        })
+    };
+    paths.filter_map(describe).collect()
 }
 
 fn bytes_read_by(node: &Node) -> u64 {

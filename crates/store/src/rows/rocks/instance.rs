@@ -109,10 +109,21 @@ impl Rocks {
         self.layers.get_mut().counts = Some(self.noting_splits(counts));
     }
 
-    #[cfg(test)]
+    /// Keeps no counts from now on. The record of them in the tables is of no later snapshot, and so is not believed again.
     pub fn forget_counts(&self) {
         let _no_flush = self.flushing.lock();
         self.layers.lock().counts = None;
+    }
+
+    /// Keeps counts again, which owe nothing to the entries that have been written so far.
+    pub fn count_afresh(&self) -> Result<(), StoreError> {
+        self.flush_and_wait()?;
+        let _no_flush = self.flushing.lock();
+        let progress = self.db.get(PROGRESS_KEY).at(&self.path)?.unwrap_or_default();
+        let applied = self.snapshot_progress()?.position.index;
+        let counts = self.noting_splits(Counts::new(None, &progress, applied));
+        self.layers.lock().counts = Some(counts);
+        Ok(())
     }
 
     fn noting_splits(&self, counts: Counts) -> Arc<Counts> {
