@@ -37,7 +37,7 @@ pub enum PeerMessage {
     Unreadable { id: u64 },
     /// The follower no longer waits for the call.
     Cancel { id: u64 },
-    /// The follower still waits for a costly call. It says so only from cluster version 11 on.
+    /// The follower still waits for a costly call.
     StillWaiting { id: u64 },
     /// The answer to that, if the leader still works on the call.
     StillWorking { id: u64 },

@@ -19,6 +19,7 @@
 //! |---|---|
 //! | `store` | The public interface, and which database is live |
 //! | `sparse` | Builds huge states for benchmarks. It is compiled only with the feature `sparse` |
+//! | `unreconciled` | Guarding the rows of a state that version 0.1 may have left different from a peer's |
 //! | `transfer` | Copying the state to a peer or a backup, and mending it from the peers |
 //! | `repair` | Looking for corruption, and for rows that differ from a peer's; verifying a stopped state, and rescuing what can be read of it |
 //! | `database` | One RocksDB together with its blobs: its views, its history and its background work |
@@ -46,6 +47,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod unreconciled;
 mod varint;
 
 pub use blobs::{

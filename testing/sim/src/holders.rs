@@ -30,7 +30,7 @@ impl Holders {
             return Request::Command(Command::Grant(grant));
         };
         Request::Command(match rng.u8(..24) {
-            0 => Command::Revoke(Revoke::new(id, false)),
+            0 => Command::Revoke(Revoke { id, is_closed: false }),
             1 => Command::Close(Close { id, if_due_at: None }),
             2 => Command::ListLeases(LeaseLeasesRequest {}),
             3..6 => Command::TimeToLive(LeaseTimeToLiveRequest { id, keys: rng.bool() }),

@@ -7,7 +7,7 @@ use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{assert_says, etcdctl, tidemark};
 
-/// With this flag no member tells the others of its list, which version 0.1 would not hear either.
+/// With this flag no member tells the others of its list.
 const UNSHARED: &str = "--scrub-rate 0";
 
 /// Restarts a node with the key `b` on its list.

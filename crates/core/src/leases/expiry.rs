@@ -5,12 +5,11 @@
 //! sends them to the sequencer in batches. Only a round without a failure moves the point from which the
 //! next one reads. While there are no leases it makes no request until one is granted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidemark_kv::lease::{
-    AdvanceClock, Close, Closed, Deadline, Due, Expire, Expired, FindDue, Revoke, Revoked,
+    AdvanceClock, Close, Closed, Deadline, Due, Expire, Expired, FindDue, Revoke,
 };
 use tidemark_kv::{Command, Refusal, Request};
 use tidemark_log::Index;
@@ -55,15 +54,15 @@ struct Work {
     is_finding_costly: bool,
     /// This falls while leases turn out to have many keys.
     batch_len: usize,
-    /// The closed leases whose keys are to be deleted, each with the key at which to go on. One at a time is, so that
+    /// The closed leases whose keys are to be deleted. One at a time is, so that
     /// no round waits for them.
-    closed: BTreeMap<i64, Bytes>,
+    closed: BTreeSet<i64>,
     step: Option<Step>,
     /// How many requests to close a lease are under way. No step begins beside one, which may spoil it.
     closing: usize,
 }
 
-/// A request under way that deletes some keys of a closed lease.
+/// A request under way that deletes the keys of a closed lease.
 struct Step {
     id: i64,
     /// The lease's deadline, if that has passed meanwhile. Moving it rewrites the lease's row, and so waits for the step.
@@ -162,10 +161,10 @@ impl Work {
         if self.step.is_none()
             && self.round.to_close.is_empty()
             && self.closing == 0
-            && let Some((id, from)) = self.closed.pop_first()
+            && let Some(id) = self.closed.pop_first()
         {
             self.step = Some(Step { id, overdue: None });
-            return Some(Command::Revoke(Revoke { id, is_closed: true, from }));
+            return Some(Command::Revoke(Revoke { id, is_closed: true }));
         }
         self.next_batch().inspect(|_| self.round.open += 1)
     }
@@ -196,9 +195,7 @@ impl Work {
                 return;
             }
             // A closed lease keeps a deadline, so a later round comes back to it after a failure.
-            Command::Revoke(Revoke { id, .. }) => {
-                let rest = body::<Revoked>(answer).filter(|it| it.has_more);
-                self.closed.extend(rest.map(|it| (*id, it.next)));
+            Command::Revoke(_) => {
                 self.round.to_close.extend(self.step.take().and_then(|step| step.overdue));
                 return;
             }
@@ -214,7 +211,7 @@ impl Work {
             _ if answer.is_err() => self.round.note_failure(),
             Command::Close(Close { id, .. }) => {
                 if body::<Closed>(answer).is_some_and(|it| it.is_closed) {
-                    self.closed.entry(*id).or_default();
+                    self.closed.insert(*id);
                 }
             }
             _ => {
@@ -275,7 +272,7 @@ mod tests {
     fn a_closed_leases_row_is_left_alone_while_its_keys_are_being_deleted() {
         let (large, other) = (Deadline { at: 5, id: 1 }, Deadline { at: 6, id: 2 });
         let mut work = Work {
-            closed: [(large.id, Bytes::new())].into(),
+            closed: [large.id].into(),
             batch_len: BATCH_MAX,
             deadlines_left_in_tick: BATCH_MAX,
             ..Work::default()

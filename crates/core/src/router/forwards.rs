@@ -1,6 +1,6 @@
 //! Passes calls to the leader, and ends or reroutes those that it does not answer.
 
-use tidemark_replica::{ClusterVersion, DiskId, Name, Replica};
+use tidemark_replica::{DiskId, Name, Replica};
 
 use super::Router;
 use crate::call::{Call, Operation, Origin};
@@ -111,10 +111,8 @@ impl Router {
         self.end_forwards(replica, cancelled, "the call was cancelled");
         let overdue = self.forwards.take_overdue(self.now);
         self.end_forwards(replica, overdue, "the leader did not answer in time");
-        if replica.identity().membership.version >= ClusterVersion::SECOND {
-            for (to, reminder) in self.forwards.reminders(self.now) {
-                self.outbox.send(to, reminder);
-            }
+        for (to, reminder) in self.forwards.reminders(self.now) {
+            self.outbox.send(to, reminder);
         }
     }
 }

@@ -124,7 +124,7 @@ commands! {
     TimeToLive(LeaseTimeToLiveRequest) = 34,
     /// etcd's `Lease.LeaseLeases`.
     ListLeases(LeaseLeasesRequest) = 35,
-    /// etcd's `Lease.LeaseRevoke`, or one step of it.
+    /// etcd's `Lease.LeaseRevoke`.
     Revoke(lease::Revoke) = 36,
     /// The first step in ending a lease that has many keys.
     Close(lease::Close) = 37,

@@ -16,7 +16,7 @@ use tidemark_log::Index;
 use crate::auth::Policy;
 use crate::entry::Encoder;
 use crate::evaluate::{Evaluated, evaluate, evaluate_surveyed};
-use crate::lease::{Revoke, may_hide};
+use crate::lease::Revoke;
 use crate::ops::survey::Survey;
 use crate::prefetch::{Needs, Rows, fetch_rows};
 use crate::request::authorise::{Judged, Verdict};
@@ -103,8 +103,7 @@ impl Draft {
             let outcome = listing(weight_max);
             let is_long =
                 outcome.as_ref().is_ok_and(|(it, _)| it.payload.len() > weight_max / SHORT_SHARE);
-            let may_need_hiding =
-                is_long && closed_lease_of(request).is_some() && may_hide(context);
+            let may_need_hiding = is_long && closed_lease_of(request).is_some();
             let hiding = may_need_hiding.then(|| listing(0).ok()).flatten();
             return Self { hiding, ..draft(outcome, None, None) };
         }

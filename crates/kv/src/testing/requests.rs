@@ -46,7 +46,7 @@ impl Requests {
         let id = self.rng.i64(1..3);
         Request::Command(match (self.next(now), self.rng.u8(..24)) {
             (_, 0 | 1) => Command::Grant(LeaseGrantRequest { id, ttl: 10 }),
-            (_, 2) => Command::Revoke(Revoke::new(id, false)),
+            (_, 2) => Command::Revoke(Revoke { id, is_closed: false }),
             (_, 3) => Command::TimeToLive(LeaseTimeToLiveRequest { id, keys: true }),
             (mut request, chance) => {
                 if let (Request::Put(put), ..14) = (&mut request, chance) {

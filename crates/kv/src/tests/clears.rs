@@ -7,7 +7,7 @@ use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{Compare, DeleteRangeRequest, RangeRequest, RequestOp, TxnRequest};
 
 use crate::entry::kind;
-use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, Twins, everything, put, round_of_sweep};
+use crate::testing::{ENTRY_BYTES_MAX, Requests, Twins, everything, put, round_of_sweep};
 use crate::{
     Command, Cost, Draft, DraftReply, DraftTicket, Keys, MemoryState, Meter, Outcome, Refusal,
     Request, Response, Sequencer, Span, Table, View, Write, prefetch, revision, writes_of,
@@ -101,12 +101,8 @@ fn check_after_sweep(twins: &mut Twins) {
 #[test]
 fn every_interleaving_of_clears_and_sweeps_gives_the_answers_of_plain_deletes() {
     let mut seen = BTreeMap::<_, usize>::new();
-    for (seed, is_upgraded) in (0..1000).flat_map(|seed| [(seed, false), (seed, true)]) {
+    for seed in 0..2000 {
         let (mut requests, mut leader) = (Requests::new(seed), Leader::new());
-        if !is_upgraded {
-            leader.twins.hiding = Serial::default();
-            leader.sequencer = leader.twins.hiding.sequencer();
-        }
         let (mut open, mut round) = (Vec::new(), VecDeque::new());
         for _ in 0..600 {
             let now = revision(leader.twins.hiding.state.applied().index);

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use tidemark_etcd::pb::{DeleteRangeRequest, LeaseGrantRequest, PutRequest, RangeRequest};
-use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Term};
 
 use crate::lease::{AdvanceClock, Close, Closed, Deadline, Expire, Revoke, Revoked};
@@ -17,7 +16,7 @@ fn grant(id: i64) -> Request {
 }
 
 fn revoke(id: i64, is_closed: bool) -> Request {
-    Request::Command(Command::Revoke(Revoke::new(id, is_closed)))
+    Request::Command(Command::Revoke(Revoke { id, is_closed }))
 }
 
 fn hold(key: impl Into<Bytes>, lease: i64) -> Request {
@@ -92,32 +91,13 @@ fn requests_that_race_with_a_revocation_make_the_entries_of_a_serial_run() {
 }
 
 #[test]
-fn before_the_upgrade_a_lease_whose_keys_exceed_an_entry_is_closed_and_then_ends_in_parts() {
-    for (keys, key_len) in [(2000, 1024), (13_000, 129), (50_000, 5)] {
-        let mut model = Serial::default();
-        model.run(&grant(7)).unwrap();
-        for number in 0..keys {
-            model.run(&hold(format!("{number:0key_len$}"), 7)).unwrap();
-        }
-        assert_eq!(model.run(&revoke(7, false)), Err(Refusal::WriteTooLarge));
-        model.run(&Request::Command(Command::Close(Close { id: 7, if_due_at: None }))).unwrap();
-        for has_more in [true, true, false] {
-            assert_eq!(model.run(&hold("late", 7)), Err(Refusal::LeaseNotFound));
-            assert_eq!(model.run(&grant(7)), Err(Refusal::LeaseExists));
-            let before = contents(&model.state).unwrap().len();
-            let Ok(Response::Command(reply)) = model.run(&revoke(7, true)) else { panic!() };
-            let deleted = (before - contents(&model.state).unwrap().len()).try_into().unwrap();
-            let revoked: Revoked = reply.decode_body().unwrap();
-            assert_eq!((revoked.has_more, revoked.deleted), (has_more, deleted));
-        }
-        assert_eq!(contents(&model.state).unwrap(), []);
-
-        // A late step must not end a new lease of the same id.
-        for request in [grant(7), hold("new", 7), revoke(7, true)] {
-            model.run(&request).unwrap();
-        }
-        assert_eq!(contents(&model.state).unwrap()[0].lease, 7);
+fn a_late_revocation_of_a_closed_lease_does_not_end_a_new_one_of_the_same_id() {
+    let mut model = Serial::default();
+    for request in [grant(7), close(7), revoke(7, true), grant(7), hold("new", 7), revoke(7, true)]
+    {
+        model.run(&request).unwrap();
     }
+    assert_eq!(contents(&model.state).unwrap()[0].lease, 7);
 }
 
 #[test]
@@ -222,7 +202,10 @@ fn leases_end_together_only_if_one_transaction_could_delete_their_keys() {
     }
 }
 
-fn assert_first_step_describes_its_rows(mut model: Serial, keys: i64) {
+/// These deletions fit one entry, but only without their rows. So they are hidden, and keep their history.
+#[test]
+fn the_end_of_a_lease_describes_the_rows_that_it_deletes() {
+    let (mut model, keys) = (Serial::default(), 15_000);
     model.run(&grant(7)).unwrap();
     for number in 0..keys {
         let (key, value) = (number.to_string().into(), vec![0; 128].into());
@@ -237,24 +220,6 @@ fn assert_first_step_describes_its_rows(mut model: Serial, keys: i64) {
         let previous = deletion.unwrap().previous;
         assert!(matches!(previous, Some(crate::Previous::Whole { .. })), "a row is abridged");
     }
-}
-
-#[test]
-fn a_step_that_leaves_keys_describes_the_rows_that_it_deletes() {
-    assert_first_step_describes_its_rows(Serial::default(), 30_000);
-}
-
-/// A known issue. Version 0.1 cannot hide a lease's keys, and a second step would split their revision.
-#[test]
-#[should_panic(expected = "PastRevision")]
-fn before_the_upgrade_the_last_step_of_a_lease_describes_its_rows() {
-    assert_first_step_describes_its_rows(Serial::default(), 15_000);
-}
-
-/// These deletions fit one entry, but only without their rows. So they are hidden, and keep their history.
-#[test]
-fn the_last_step_of_a_lease_describes_the_rows_that_it_deletes() {
-    assert_first_step_describes_its_rows(Serial::upgraded(), 15_000);
 }
 
 #[test]
@@ -277,27 +242,6 @@ fn count_at(model: &Serial, revision: i64) -> i64 {
     let count = Request::Range(RangeRequest { revision, count_only: true, ..everything() });
     let Response::Range(range) = read(&model.state, &count).unwrap() else { panic!() };
     range.count
-}
-
-#[test]
-fn steps_go_on_where_the_last_ended_and_the_lease_outlasts_any_keys_before_that() {
-    let mut model = Serial::default();
-    model.run(&grant(-1)).unwrap();
-    let key = |number: usize| Bytes::from(format!("{number:016000}"));
-    for number in 0..150 {
-        model.run(&hold(key(number), -1)).unwrap();
-    }
-    model.run(&close(-1)).unwrap();
-    let mut from = key(10);
-    for expected in [(57, true), (57, true), (26, true), (10, false)] {
-        assert_eq!(model.run(&grant(-1)), Err(Refusal::LeaseExists));
-        let step = Request::Command(Command::Revoke(Revoke { id: -1, is_closed: true, from }));
-        let Ok(Response::Command(reply)) = model.run(&step) else { panic!() };
-        let Revoked { has_more, deleted, next, .. } = reply.decode_body().unwrap();
-        assert_eq!((deleted, has_more), expected);
-        from = next;
-    }
-    model.run(&grant(-1)).unwrap();
 }
 
 #[test]
@@ -345,8 +289,6 @@ fn a_closed_lease_ends_whatever_happens_during_the_draft_unless_its_own_row_chan
                 model.run(&request).unwrap();
             }
             let mut sequencer = Sequencer::new(model.state.applied().index, ENTRY_BYTES_MAX);
-            sequencer
-                .set_context(Context { version: ClusterVersion::SECOND, ..Context::default() });
             let draft =
                 |sequencer: &mut Sequencer, model: &Serial, request: &Request, weight_max| {
                     let (ticket, meter) =

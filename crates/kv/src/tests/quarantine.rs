@@ -103,7 +103,7 @@ fn an_expiry_in_doubt_is_neither_confirmed_nor_denied_until_the_release() {
 fn every_way_to_end_a_lease_puts_all_its_keys_in_a_row_of_bounded_size() {
     let run =
         |command| move |model: &mut Serial| drop(model.run(&Request::Command(command)).unwrap());
-    let revoke = || Command::Revoke(Revoke::new(1, false));
+    let revoke = || Command::Revoke(Revoke { id: 1, is_closed: false });
     let keys = |count, len| -> Vec<_> { (0..count).map(|it| format!("k{it:0len$}")).collect() };
     for (keys, command) in [
         (keys(3, 2), Command::Close(Close { id: 1, if_due_at: None })),

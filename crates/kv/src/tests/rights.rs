@@ -89,7 +89,7 @@ fn a_key_that_has_just_been_attached_protects_its_lease() {
     let attach = |key: &'static str| {
         Request::Put(PutRequest { key: key.into(), lease: 1, ..PutRequest::default() })
     };
-    let revoke = Request::Command(Command::Revoke(Revoke::new(1, false)));
+    let revoke = Request::Command(Command::Revoke(Revoke { id: 1, is_closed: false }));
     for request in [attach("a1"), revoke] {
         let refusals = refusals_after(&attach("b1").by(Principal::operator()), request);
         assert_eq!(refusals, [Some(Refusal::PermissionDenied); 2]);

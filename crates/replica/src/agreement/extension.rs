@@ -129,12 +129,10 @@ fn donors(cx: &Context) -> Vec<DiskId> {
     longer.filter(|status| can_give(cx, status)).map(|status| status.stamp.disk).collect()
 }
 
-/// Whether that log may continue this one, and its node knows the request.
+/// Whether that log may continue this one.
 fn can_give(cx: &Context, status: &PeerStatus) -> bool {
     let last = cx.last();
-    status.gives_extensions()
-        && (status.base.index..status.last.index).contains(&last.index)
-        && !rollback::exposes(cx, status)
+    (status.base.index..status.last.index).contains(&last.index) && !rollback::exposes(cx, status)
 }
 
 /// Sends entries, and returns whether this log still has them. They may have been read before a truncation.

@@ -132,11 +132,6 @@ impl PeerStatus {
         self.adoptable_as == Some(voter) && self.last > last
     }
 
-    /// Whether the sender's program can [extend](crate::agreement::extension) another's log.
-    pub(crate) fn gives_extensions(&self) -> bool {
-        self.newest_version >= ClusterVersion::SECOND
-    }
-
     /// Whether the sender has a complete state, and a log that is not in doubt.
     pub fn is_intact(&self) -> bool {
         self.has_complete_state && self.ack_mark.is_none()

@@ -192,7 +192,7 @@ fn awaits_learner(cx: &Context, status: &PeerStatus) -> bool {
     mutant!(IgnoreThirdVoter => return false);
     let is_needed =
         cx.membership().voters().count() == 1 || thirds(cx).any(|it| it.disk == status.stamp.disk);
-    is_needed && status.gives_extensions() && !cx.identity.doubt.reaches_beyond(cx.last())
+    is_needed && !cx.identity.doubt.reaches_beyond(cx.last())
 }
 
 /// The [expected voice](expected_voice) of each voter.

@@ -19,7 +19,7 @@ use super::state_call::{Link, framed};
 /// Other watchers that are behind wait meanwhile.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// Asks all other members for the entry at `base`, which needs cluster version 11. Returns `None` if each that has
+/// Asks all other members for the entry at `base`. Returns `None` if each that has
 /// answered lacks it, and fails if none has answered.
 pub(crate) async fn fetch(handshake: &Handshake, base: Position) -> io::Result<Option<Entry>> {
     let partners = handshake.roster.borrow().value_partners(handshake.disk).unwrap_or_default();

@@ -62,9 +62,6 @@ pub(crate) struct Hello {
     /// The peer address that the sender's cluster has on record for it.
     #[serde(default)]
     seat: Option<String>,
-    /// Whether the sender's own command line gives it that address too. Only version 0.1 reads this.
-    #[serde(default)]
-    is_started_for_seat: bool,
     /// The id of the sender's cluster, if that has a leader.
     #[serde(default)]
     live_cluster: Option<u64>,
@@ -285,7 +282,6 @@ impl Handshake {
             formats: Announcement::ours(),
             seeded: roster.seeded,
             seat: roster.seat.clone(),
-            is_started_for_seat: roster.is_started_for_seat,
             live_cluster: roster.live_cluster,
             former_seats: roster.former_seats.clone(),
             refusal: None,

@@ -65,8 +65,6 @@ pub(crate) struct Roster {
     pub seeded: Option<Lineage>,
     /// The peer address that the membership has for this node's name.
     pub seat: Option<String>,
-    /// Whether this node's own command line gives it that address too.
-    pub is_started_for_seat: bool,
     /// The id of this node's cluster, while that has a leader.
     pub live_cluster: Option<u64>,
     /// The seats that the cluster has removed.
@@ -85,10 +83,6 @@ impl Roster {
         Self {
             version,
             seat: seat.map(|member| member.peer_address.clone()),
-            is_started_for_seat: seat.is_some_and(|member| {
-                let given = replica.listed_addresses().remove(&member.name);
-                given.is_some_and(|it| tidemark_replica::is_same_address(&it, &member.peer_address))
-            }),
             live_cluster: replica
                 .identity()
                 .membership

@@ -92,7 +92,7 @@ async fn stage(
     blocking::run(write).await?
 }
 
-/// Those of the `wanted` entries that one member gives. A member of version 0.1 gives none.
+/// Those of the `wanted` entries that one member gives.
 async fn fetch(
     handshake: &Handshake,
     link: &Link,

@@ -1,6 +1,5 @@
 //! Reads a state's records in pages, for as far as its tables are sound. Mends and comparisons use them.
 
-use tidemark_formats::ClusterVersion;
 use tidemark_kv::Progress;
 
 use crate::database::view::StoreView;
@@ -44,11 +43,7 @@ impl StoreView {
     /// The records from the key `from` on, as far as they can be read. An error fails nothing.
     pub(crate) fn page(&self, from: &[u8]) -> Page {
         let page = self.page_between(from, LAST_END);
-        if page.end.is_empty() && self.database().cluster_version() >= ClusterVersion::SECOND {
-            self.page_up_to_bad_block(from).unwrap_or(page)
-        } else {
-            page
-        }
+        if page.end.is_empty() { self.page_up_to_bad_block(from).unwrap_or(page) } else { page }
     }
 
     /// RocksDB does not say how many deletions it has passed before a bad block. So this searches for the highest

@@ -5,7 +5,7 @@
 //! is reconciled, and an earlier one is not until its node [says so](crate::Store::note_reconciled). Until then:
 //!
 //! - It keeps no counts. An effect says whether it creates its key on the leader, which need not be so here.
-//! - A state that replaces it must [account for its rows](crate::transfer::Search), or it is set aside.
+//! - A state that replaces it must [account for its rows](crate::unreconciled::Search), or it is set aside.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};

@@ -4,4 +4,3 @@ pub(crate) mod compare;
 pub(crate) mod loss;
 pub(crate) mod readable;
 pub(crate) mod scrub;
-pub(crate) mod unswept;

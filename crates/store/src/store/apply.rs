@@ -11,16 +11,17 @@ use tidemark_log::{Entry, Index, Position};
 
 use super::Store;
 use crate::blobs::BlobBuffer;
+use crate::database::reconciliation::RECONCILED_VERSION;
 use crate::database::renumbering::Renumbering;
 use crate::database::stats::StoreStats;
 use crate::database::view::StoreView;
 use crate::error::StoreError;
 use crate::format::raise_format_file;
 use crate::repair::loss::quarantine_of;
-use crate::repair::unswept::Unswept;
 use crate::rows::rocks::layout::{
     Batch, ENDED_LEASES_KEY, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of,
 };
+use crate::unreconciled::Unswept;
 
 impl Store {
     /// Applies the entries that follow the last one applied, all or none. It reads only to check a sweep.
@@ -236,8 +237,10 @@ impl Store {
                 if let (Ok(clears), Write::Row(Table::Clears, ..)) = (&mut clears, &write) {
                     let before = clears.clone();
                     write.update_clears(entry.index, clears)?;
-                    let mut unswept = Unswept { view: &self.view(), batch, holes: &holes };
-                    unswept.delete(entry.index, [&before, clears])?;
+                    if database.cluster_version() < RECONCILED_VERSION {
+                        let mut unswept = Unswept { view: &self.view(), batch, holes: &holes };
+                        unswept.delete(entry.index, [&before, clears])?;
+                    }
                 }
                 holes.follow(entry.index, &write);
                 match write {

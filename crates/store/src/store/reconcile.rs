@@ -11,7 +11,8 @@ use crate::database::{Database, open_rows};
 use crate::error::{At, StoreError};
 use crate::format::format_like;
 use crate::rows::rocks::link_snapshot;
-use crate::transfer::{Donors, Search, StagedCheckpoint};
+use crate::transfer::{Donors, StagedCheckpoint};
+use crate::unreconciled::Search;
 
 /// Says whether an encoded membership has this node's disk.
 pub(super) type MembershipTest = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;

@@ -14,7 +14,7 @@ use crate::database::stats::StoreStats;
 use crate::database::{ReadOnlyDatabase, create_empty};
 use crate::error::StoreError;
 use crate::files::directory::Generation;
-use crate::format::{cluster_version_in, format_like, raise_format_file};
+use crate::format::{format_like, raise_format_file};
 use crate::rows::rocks::options::block_cache;
 use crate::transfer as snapshot;
 use crate::transfer::{
@@ -87,8 +87,7 @@ impl Store {
         self.check_rows_agree()?;
         let (view, target) = (self.view(), self.directory.new_database());
         if self.unopened.get().is_none() && self.directory.has_damaged()? {
-            let version = cluster_version_in(self.directory.root());
-            let read = Unopened::read(&self.directory.damaged(), version)?;
+            let read = Unopened::read(&self.directory.damaged())?;
             self.unopened.get_or_init(|| read);
         }
         let unopened = self.unopened();

@@ -86,7 +86,7 @@ fn the_end_of_a_large_lease_takes_only_its_keys_from_scans_and_counts() {
             twins.run(&Request::Put(PutRequest { key, lease, ..PutRequest::default() })).unwrap();
         }
         let id = rng.choice([-1, 1]).unwrap();
-        twins.run(&Request::Command(Command::Revoke(Revoke::new(id, false)))).unwrap();
+        twins.run(&Request::Command(Command::Revoke(Revoke { id, is_closed: false }))).unwrap();
         twins.run(&grant(id)).unwrap();
         if round % 5 == 0 {
             let (key, range_end) = (key(&mut rng).into(), key(&mut rng).into());
@@ -120,7 +120,7 @@ fn a_request_counts_many_keys_while_an_ended_lease_is_swept() {
         let (key, lease) = (number.to_string().into(), number % 2);
         twins.run(&Request::Put(PutRequest { key, lease, ..PutRequest::default() })).unwrap();
     }
-    let revoke = Request::Command(Command::Revoke(Revoke::new(1, false)));
+    let revoke = Request::Command(Command::Revoke(Revoke { id: 1, is_closed: false }));
     let end = twins.run(&revoke).unwrap().revision();
     twins.run(&put("7", "sold")).unwrap();
     while twins.sweep(900) {

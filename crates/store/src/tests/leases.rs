@@ -135,7 +135,7 @@ fn a_lease_whose_id_was_used_before_gets_its_whole_ttl_whichever_block_is_lost()
         store.snapshot_and_wait().unwrap();
 
         let stored = model.log.len();
-        let revoke = Revoke::new(1, was_closed);
+        let revoke = Revoke { id: 1, is_closed: was_closed };
         model.run(&Request::Command(Command::Revoke(revoke))).unwrap();
         grant_with_key(&mut model, 1, WEEK);
         for lease in 2..others {

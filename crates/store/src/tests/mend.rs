@@ -6,7 +6,6 @@ use std::sync::Arc;
 use fastrand::Rng;
 use tempfile::TempDir;
 use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
-use tidemark_formats::ClusterVersion;
 use tidemark_kv::{MemoryState, Request, kind, read};
 use tidemark_log::{Entry, Log};
 
@@ -70,11 +69,6 @@ impl Member {
         Self { store, log, dir }
     }
 
-    fn upgraded(self) -> Self {
-        self.store.view().database().note_cluster_version(ClusterVersion::SECOND);
-        self
-    }
-
     pub fn mend(&self, others: &[&Self]) -> Result<(), StoreError> {
         self.store.mend(&Others(others), &|| true)
     }
@@ -128,8 +122,6 @@ fn members_mend_although_each_has_a_bad_block_among_the_same_deleted_rows() {
     let applied = model.log.len();
     for places in [[30, 60], [60, 30]] {
         let [member, other] = places.map(|at| Member::damaged(&model.log, applied, &[(0, at)]));
-        member.mend(&[&other]).expect_err("version 0.1 knows no page that gets across");
-        let [member, other] = [member, other].map(Member::upgraded);
         member.mend(&[&other]).unwrap();
         assert_eq!(model.assert_prefix(&member.store), applied as u64);
     }
@@ -225,8 +217,6 @@ fn a_member_mends_although_the_others_are_behind_its_log() {
     let model = history(1);
     let (ahead, behind) =
         (ahead_of_its_log(&model), Member::damaged(&model.log, SAVED, &[(0, 70)]));
-    ahead.mend(&[&behind]).expect_err("version 0.1 cannot be asked for entries");
-    let ahead = ahead.upgraded();
     ahead.mend(&[&behind]).unwrap();
     assert_eq!(model.assert_prefix(&ahead.store), SAVED as u64 + 150);
 }
@@ -234,7 +224,7 @@ fn a_member_mends_although_the_others_are_behind_its_log() {
 #[test]
 fn no_entries_are_taken_from_a_log_of_another_history() {
     let (model, other) = (history(1), history(2));
-    let ahead = ahead_of_its_log(&model).upgraded();
+    let ahead = ahead_of_its_log(&model);
     let forked = [&model.log[..SAVED + 100], &other.log[SAVED + 100..]].concat();
     let has_rows = Member::damaged(&forked, SAVED, &[(0, 70)]);
     ahead.mend(&[&has_rows]).unwrap_err();

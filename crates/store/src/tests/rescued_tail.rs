@@ -72,7 +72,7 @@ fn a_lease_that_the_tail_ends_takes_the_keys_with_it_that_a_gap_has_brought_back
     }
     save(&model, &state);
     for id in 1..=300 {
-        model.run(&Request::Command(Command::Revoke(Revoke::new(id, false)))).unwrap();
+        model.run(&Request::Command(Command::Revoke(Revoke { id, is_closed: false }))).unwrap();
     }
     rescue_each_block_with(state.path(), &model.log, |_, store| {
         for table in [Table::Keys, Table::Leases, Table::Attachments] {

@@ -54,7 +54,7 @@ fn follower(leader: &mut Serial, size: usize) -> (TempDir, Store) {
 
 #[test]
 fn rows_that_the_leader_of_a_sweep_lacks_do_not_come_back() {
-    let revoke = Request::Command(Command::Revoke(Revoke::new(LEASE, false)));
+    let revoke = Request::Command(Command::Revoke(Revoke { id: LEASE, is_closed: false }));
     for (delete, size) in [delete_all(), revoke].iter().flat_map(|it| [1, 7, 999].map(|n| (it, n)))
     {
         let mut leader = leader(100, |number| number % 3 != 1);

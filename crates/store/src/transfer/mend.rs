@@ -19,7 +19,6 @@
 use std::cell::{Cell, RefCell};
 use std::path::Path;
 
-use tidemark_formats::ClusterVersion;
 use tidemark_kv::{Progress, writes_of};
 use tidemark_log::{Entry, Index, Reader};
 use tidemark_mutant::mutant;
@@ -59,13 +58,6 @@ impl Damaged<'_> {
         match self {
             Self::Live(view) => view.page(from),
             Self::Unopened(it) => it.page(from),
-        }
-    }
-
-    fn cluster_version(self) -> ClusterVersion {
-        match self {
-            Self::Live(view) => view.database().cluster_version(),
-            Self::Unopened(it) => it.cluster_version,
         }
     }
 }
@@ -240,7 +232,7 @@ impl Mending<'_> {
     fn entries_from(&self, first: Index, member: &mut usize) -> Result<Vec<Entry>, StoreError> {
         let last = self.own.progress().position.index;
         let own = logged_entries(self.factory, Reader::entries, first, last);
-        if own.is_ok() || self.own.cluster_version() < ClusterVersion::SECOND {
+        if own.is_ok() {
             return own;
         }
         let are_wanted = |entries: &[Entry]| {

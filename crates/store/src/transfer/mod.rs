@@ -11,7 +11,6 @@
 //! | `fetch` | The steps of a transfer, and its need for room |
 //! | `donors`, `window`, `call` | The receiver's requests, how many are under way, and their encoding |
 //! | `update`, `changes`, `sketch` | Fetching only the rows that have changed, instead of the tables |
-//! | `dropped` | Noticing that the donor lacks rows which the receiver has |
 //! | `incoming` | The receiver's directory, and what a later try keeps of it |
 //! | `checkpoint` | What a donor keeps for a receiver |
 //! | `mend` | What a node does instead if every member has a damaged table |
@@ -24,7 +23,6 @@ mod call;
 mod changes;
 mod checkpoint;
 mod donors;
-mod dropped;
 mod fetch;
 mod incoming;
 mod listing;
@@ -44,7 +42,6 @@ pub use self::changes::{Changes, RowReply, RowRequest};
 pub(crate) use self::checkpoint::Checkpoints;
 pub(crate) use self::donors::unlisted_checkpoint;
 pub use self::donors::{Donors, REQUESTS_MAX};
-pub(crate) use self::dropped::Search;
 pub use self::fetch::FetchPlan;
 pub(crate) use self::fetch::{Fetcher, Held, fetch};
 pub(crate) use self::incoming::StateReceiver;

@@ -7,7 +7,6 @@ use std::path::Path;
 
 use parking_lot::Mutex;
 use tidemark_disk::RealDisk;
-use tidemark_formats::ClusterVersion;
 use tidemark_kv::Progress;
 
 use crate::blobs::BlobList;
@@ -20,16 +19,15 @@ use crate::rows::rocks::{Records, SalvagedRecords};
 pub(crate) struct Unopened {
     records: Mutex<SalvagedRecords>,
     pub progress: Progress,
-    pub cluster_version: ClusterVersion,
 }
 
 impl Unopened {
     /// Reads all tables in `path`. It is `None` if they do not say how far they have applied.
-    pub fn read(path: &Path, cluster_version: ClusterVersion) -> Result<Option<Self>, StoreError> {
+    pub fn read(path: &Path) -> Result<Option<Self>, StoreError> {
         let records = SalvagedRecords::read(path)?;
         let progress = records.find(PROGRESS_KEY)?.filter(|_| records.has_latest_progress());
         let progress = progress.as_deref().and_then(decode_progress);
-        Ok(progress.map(|progress| Self { records: records.into(), progress, cluster_version }))
+        Ok(progress.map(|progress| Self { records: records.into(), progress }))
     }
 
     /// Whether the database in `path` is known to have applied as much as the `other`. Neither opens.
@@ -39,7 +37,7 @@ impl Unopened {
     pub fn is_as_far(path: &Path, other: &Path) -> bool {
         let listed = |path| BlobList::read(&RealDisk, path).ok().map(|list| list.through());
         let applied = |path| {
-            let read = Self::read(path, ClusterVersion::OLDEST).ok().flatten();
+            let read = Self::read(path).ok().flatten();
             read.map(|it| it.progress.position.index).or_else(|| listed(path))
         };
         listed(path).zip(listed(other)).is_some_and(|(own, other)| own >= other)
@@ -80,8 +78,7 @@ impl Unopened {
             };
         };
         records.retain(|(key, _)| *key < end);
-        // Version 0.1 takes a page to end at its last record.
-        if *from < *end && self.cluster_version >= ClusterVersion::SECOND {
+        if *from < *end {
             Page { end: end.into(), ..through_last(records) }
         } else {
             through_last(records)

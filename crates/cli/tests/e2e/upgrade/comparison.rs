@@ -56,7 +56,9 @@ async fn start_without_the_last(cluster: &mut Cluster) {
         node.await_status("its confirmation", |it| !it.unconfirmed && !it.doubt).await;
     }
     super::stop(cluster.nodes.iter_mut()).await;
-    lists.iter().for_each(|list| fs::remove_file(list).unwrap());
+    for list in lists {
+        fs::remove_file(list).unwrap();
+    }
     cluster.nodes[..2].iter_mut().for_each(Node::start);
 }
 

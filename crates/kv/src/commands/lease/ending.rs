@@ -9,7 +9,7 @@ use tidemark_formats::ClusterVersion;
 use tidemark_mutant::mutant;
 
 use super::clock::{self, Clock};
-use super::hiding::{hide_keys, may_hide};
+use super::hiding::hide_keys;
 use super::rows::{Lease, deadline_key, lease_key};
 use crate::auth::Use;
 use crate::commands::{Access, Kind, Right, Rows};
@@ -38,35 +38,20 @@ const SHARED_BYTES_MAX: usize = 1 << 20;
 /// The most deadlines in one answer to [`FindDue`].
 const DUE_MAX: usize = 4000;
 
-/// Deletes as many of a lease's keys as fit one entry, beginning at the key `from`. If that is all of them, it
-/// removes the lease too.
+/// Deletes a lease and its keys, and returns whether that fits one entry. Otherwise the caller must drop the effects.
 ///
-/// Otherwise it returns the key at which to go on. It then leaves room to describe the deleted rows, without which they would lose their history, and
-/// watchers of `prev_kv` would be cancelled.
-fn remove(
-    rows: &mut Rows<'_, impl Keys>,
-    id: i64,
-    lease: Lease,
-    from: &[u8],
-) -> Result<Option<Bytes>, Refusal> {
+/// It leaves room to describe the deleted rows, without which they would lose their history, and watchers of `prev_kv`
+/// would be cancelled.
+fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool, Refusal> {
     let (keys, named) = (rows.before, Named::with_keys(id));
-    let mut budget = ByteBudget::new(DELETION_BYTES_MAX);
-    let weight_max = rows.context.listed_weight_max.filter(|_| may_hide(rows.context));
-    let mut described_budget =
-        ByteBudget::new(DELETION_BYTES_MAX.min(weight_max.unwrap_or(usize::MAX)));
-    let (all, mut next) = (named.attachments(), None);
-    let start = [all.start(), from].concat();
-    let rest = all.end().map_or(Span::From(&start), |end| Span::Between(&start, end));
-    let is_whole = scan_while(keys, (Table::Attachments, rest), |attachment| {
+    let weight_max = rows.context.listed_weight_max.unwrap_or(usize::MAX);
+    let mut budget = ByteBudget::new(DELETION_BYTES_MAX.min(weight_max));
+    let is_whole = scan_while(keys, (Table::Attachments, named.attachments()), |attachment| {
         if is_of_hidden_key(attachment, keys.clears()) {
             return Ok(true);
         }
         let (key, effects_before) = (attached_key(attachment.key), rows.effects.len());
         let mut bytes = 2 * key.len() + DELETION_OVERHEAD_BYTES;
-        if budget.take(bytes).is_err() {
-            next.get_or_insert_with(|| (Bytes::copy_from_slice(key), effects_before));
-            return Ok(false);
-        }
         // After a rescue with gaps, an attachment may name a key that has another lease or none.
         keys.scan(Table::Keys, Span::Key(key), &mut |row| {
             if row.meta.lease == id {
@@ -76,28 +61,14 @@ fn remove(
             }
             Ok(())
         })?;
-        if described_budget.take(bytes).is_err() {
-            next.get_or_insert_with(|| (Bytes::copy_from_slice(key), effects_before));
-            if may_hide(rows.context) {
-                return Ok(false);
-            }
-        }
         if rows.effects.len() == effects_before {
             rows.effects
                 .push(Effect::remove(Table::Attachments, Bytes::copy_from_slice(attachment.key)));
         }
-        Ok(true)
+        Ok(budget.take(bytes).is_ok())
     })?;
-    if let Some((key, effects_before)) = next.filter(|_| !is_whole || !from.is_empty()) {
-        rows.effects.truncate(effects_before);
-        return Ok(Some(key));
-    }
-    // Only a scan from the start proves that no key is left. The id may be that of a new lease by now.
-    if !from.is_empty() {
-        return Ok(Some(Bytes::new()));
-    }
     remove_own_rows(rows, id, lease);
-    Ok(None)
+    Ok(is_whole)
 }
 
 fn remove_own_rows(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) {
@@ -158,8 +129,7 @@ impl Deadline {
     }
 }
 
-/// Ends a lease, and deletes its keys. Before cluster version 11, an open lease whose keys do not fit one entry is refused with
-/// [`Refusal::WriteTooLarge`], and must first be [closed](Close).
+/// Ends a lease, and deletes its keys. If writes to those keep spoiling this, the lease must first be [closed](Close).
 #[derive(Clone, PartialEq, Message)]
 pub struct Revoke {
     /// The lease.
@@ -169,30 +139,14 @@ pub struct Revoke {
     /// is left alone.
     #[prost(bool, tag = "2")]
     pub is_closed: bool,
-    /// The last step's [`Revoked::next`]. Without it, each step would scan the tombstones of all earlier ones.
-    #[prost(bytes = "bytes", tag = "3")]
-    pub from: Bytes,
-}
-
-impl Revoke {
-    /// One that begins at the lease's first key.
-    pub fn new(id: i64, is_closed: bool) -> Self {
-        Self { id, is_closed, from: Bytes::new() }
-    }
 }
 
 /// The answer to [`Revoke`].
 #[derive(Clone, PartialEq, Message)]
 pub struct Revoked {
-    /// Whether keys may be left, so that it must be sent again.
-    #[prost(bool, tag = "2")]
-    pub has_more: bool,
     /// How many keys it has deleted. Only the first 100,000 are counted.
     #[prost(int64, tag = "3")]
     pub deleted: i64,
-    /// The key at which the next step should begin.
-    #[prost(bytes = "bytes", tag = "4")]
-    pub next: Bytes,
     /// Whether the lease had been closed before.
     #[prost(bool, tag = "5")]
     pub was_closed: bool,
@@ -222,24 +176,14 @@ impl Kind for Revoke {
         }
         let lease = lease.ok_or(Refusal::LeaseNotFound)?;
         let was_closed = lease.is_closed;
-        let from = if may_hide(rows.context) { &[][..] } else { &self.from };
-        let next = remove(rows, self.id, lease, from)?;
-        if next.is_some() && may_hide(rows.context) {
-            rows.effects.clear();
-            let deleted = hide_keys(rows, self.id)?;
-            remove_own_rows(rows, self.id, lease);
-            return Ok(Revoked { deleted, was_closed, ..Revoked::default() });
+        if remove(rows, self.id, lease)? {
+            let deleted = (deleted_sizes(rows.effects).count() as u64).cast_signed();
+            return Ok(Revoked { deleted, was_closed });
         }
-        if next.is_some() && !lease.is_closed {
-            return Err(Refusal::WriteTooLarge);
-        }
-        let deleted = (deleted_sizes(rows.effects).count() as u64).cast_signed();
-        Ok(Revoked {
-            has_more: next.is_some(),
-            deleted,
-            next: next.unwrap_or_default(),
-            was_closed,
-        })
+        rows.effects.clear();
+        let deleted = hide_keys(rows, self.id)?;
+        remove_own_rows(rows, self.id, lease);
+        Ok(Revoked { deleted, was_closed })
     }
 }
 
@@ -330,7 +274,7 @@ impl Kind for Expire {
         for deadline in &self.deadlines {
             let Some(lease) = deadline.judge(rows, &clock)? else { continue };
             let effects_before = rows.effects.len();
-            let is_whole = remove(rows, deadline.id, lease, &[])?.is_none();
+            let is_whole = remove(rows, deadline.id, lease)?;
             ended += 1;
             for size in deleted_sizes(&rows.effects[effects_before..]) {
                 deleted += 1;

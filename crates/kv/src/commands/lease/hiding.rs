@@ -2,10 +2,8 @@
 
 use bytes::Bytes;
 use prost::Message;
-use tidemark_formats::ClusterVersion;
 
 use crate::commands::Rows;
-use crate::context::Context;
 use crate::refusal::Refusal;
 use crate::rows::attachments::{Named, attached_key, is_of_hidden_key};
 use crate::rows::clears::{Clear, NAME_PREFIX};
@@ -16,11 +14,6 @@ use crate::rows::table::Table;
 const COUNTED_MAX: i64 = 100_000;
 /// The bounds of the clear are cut to this length, since each round of its sweep writes them again.
 const BOUND_BYTES_MAX: usize = if cfg!(test) { 1 } else { 128 };
-
-/// Whether every member knows such a clear. Version 0.1 would hide every key in its span.
-pub(crate) fn may_hide(context: Context) -> bool {
-    context.version >= ClusterVersion::SECOND
-}
 
 /// Hides the keys of a lease that has some. Returns their number, up to [`COUNTED_MAX`].
 pub(super) fn hide_keys(rows: &mut Rows<'_, impl Keys>, id: i64) -> Result<i64, Refusal> {

@@ -9,8 +9,7 @@
 //! | `Settings` | `lease-clock` | The cluster's clock, by which all those times are told: see `clock` |
 //!
 //! A lease ends in one entry, which lists its keys, or hides them if they are too many. One whose end is costly may first
-//! be *closed*. It can then be neither renewed nor given a key, and none of its keys can be updated. Before cluster
-//! version 11 nothing is hidden: a closed lease loses its keys in *steps*, and its row goes with the last.
+//! be *closed*. It can then be neither renewed nor given a key, and none of its keys can be updated.
 
 mod calls;
 mod clock;
@@ -23,7 +22,6 @@ mod uncertain;
 pub use self::calls::{CheckOpen, RENEWALS_MAX, Renew, Renewed};
 pub use self::clock::{AdvanceClock, GRACE_MILLIS, LEAD_MILLIS_MAX};
 pub use self::ending::{Close, Closed, Deadline, Due, Expire, Expired, FindDue, Revoke, Revoked};
-pub(crate) use self::hiding::may_hide;
 pub use self::repair::{Age, Repair};
 pub(crate) use self::rows::{check_not_closed, check_open, is_closing};
 pub use self::uncertain::quarantine_ends_in;

@@ -1,14 +1,12 @@
-//! `LeaseRevoke`. It is answered once all of the lease's keys are gone, which may take several entries.
+//! `LeaseRevoke`. It is answered once all of the lease's keys are gone, for which it may first have to be closed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidemark_core::Failure;
 use tidemark_etcd::pb::{
     LeaseRevokeRequest, LeaseRevokeResponse, LeaseTimeToLiveRequest, LeaseTimeToLiveResponse,
 };
-use tidemark_formats::ClusterVersion;
 use tidemark_kv::lease::{Close, Closed, Revoke, Revoked};
 use tidemark_kv::{Command, Refusal, Span};
 
@@ -42,32 +40,27 @@ pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
 /// lease, once that is true.
 async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Failure> {
     check_keys_agree(backend, who, id).await?;
-    let step = async |is_closed, from| {
+    let step = async |is_closed| {
         let outcome =
-            backend.command::<Revoked>(who, Command::Revoke(Revoke { id, is_closed, from })).await;
+            backend.command::<Revoked>(who, Command::Revoke(Revoke { id, is_closed })).await;
         outcome.inspect(|(it, _)| {
             audit::note_keys(who, format_args!("LeaseRevoke {id:x}"), it.deleted);
         })
     };
-    let was_closed = match step(false, Bytes::new()).await {
+    let was_closed = match step(false).await {
         Err(Failure::Refused(
             Refusal::WriteTooLarge | Refusal::Contended | Refusal::TooManyClears,
         )) => {
             let close = Command::Close(Close { id, if_due_at: None });
             backend.command::<Closed>(who, close).await?.0.was_closed
         }
-        Ok((Revoked { has_more: true, .. }, _)) => true,
         Ok((Revoked { was_closed: true, .. }, _)) => return Err(Refusal::LeaseNotFound.into()),
         outcome => return outcome.map(|(_, revision)| revision),
     };
-    let mut from = Bytes::new();
     loop {
-        match step(true, from.clone()).await {
-            Ok((Revoked { has_more: false, .. }, _)) if was_closed => {
-                return Err(Refusal::LeaseNotFound.into());
-            }
-            Ok((Revoked { has_more: false, .. }, revision)) => return Ok(revision),
-            Ok((Revoked { next, .. }, _)) => from = next,
+        match step(true).await {
+            Ok(_) if was_closed => return Err(Refusal::LeaseNotFound.into()),
+            Ok((_, revision)) => return Ok(revision),
             // The leader deletes the keys of a closed lease too, and its steps spoil these.
             Err(Failure::Refused(Refusal::Contended)) => {}
             Err(Failure::Refused(Refusal::TooManyClears)) => tokio::time::sleep(SWEEP_PAUSE).await,
@@ -79,8 +72,8 @@ async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Fail
     }
 }
 
-/// Refuses to revoke a lease that has a key whose row this node knows to differ between members. A leader of
-/// version 0.1 has not heard of that, and would delete the row before the operator has decided.
+/// Refuses to revoke a lease that has a key whose row this node knows to differ between members. The leader may
+/// not have heard of that yet, and would delete the row before the operator has decided.
 async fn check_keys_agree(backend: &Backend, who: &Requester, id: i64) -> Result<(), Failure> {
     if backend.store.differing_rows() == 0 {
         return Ok(());
@@ -93,9 +86,7 @@ async fn check_keys_agree(backend: &Backend, who: &Requester, id: i64) -> Result
             let view = backend.store.view();
             keys.iter().any(|key| view.differs_in(Span::Key(key)))
         }
-        Err(Failure::Refused(Refusal::RangeTooLarge | Refusal::RowsMissing)) => {
-            backend.status.membership().version < ClusterVersion::SECOND
-        }
+        Err(Failure::Refused(Refusal::RangeTooLarge | Refusal::RowsMissing)) => false,
         Err(why) => return Err(why),
     };
     if differs { Err(Refusal::RowsDiffer.into()) } else { Ok(()) }

@@ -48,7 +48,6 @@ pub(super) async fn acquire(
     }
     let place = LeaderKey { key: contender_key(&name, lease).into(), name, rev: 0, lease };
     let mut contender = Contender {
-        sees_adoptions: session.is_upgraded(),
         session,
         place,
         value,
@@ -80,11 +79,6 @@ struct Contender<'a> {
     has_found_value: bool,
     /// The revision of its last look at the key, unless that had been written since it joined.
     unwritten_through: Option<i64>,
-    /// Whether every adoption since the call began has written the key. Under a leader of version 0.1, none does.
-    ///
-    /// Go's election adopts the key under such a leader, and proclaims its own value. After the upgrade, that one write
-    /// would pass for a retry's. The key would be withdrawn, and that election would win without it.
-    sees_adoptions: bool,
 }
 
 /// How a call has entered the queue.
@@ -301,9 +295,7 @@ impl Contender<'_> {
             self.unwritten_through = (own.mod_revision == self.joined_at).then(|| revision(&seen));
             if let Some(previous) = row(&seen, 1) {
                 has_waited = true;
-                if self.sees_adoptions {
-                    self.session.undo_on_failure(self.withdrawal(Some(previous)));
-                }
+                self.session.undo_on_failure(self.withdrawal(Some(previous)));
                 let deletion = |row: &KeyValue| deletion_after(revision(&seen), &row.key);
                 let watched = [previous].into_iter().chain(self.owned_at.is_none().then_some(own));
                 self.session.first_event(&watched.map(deletion).collect::<Vec<_>>()).await?;

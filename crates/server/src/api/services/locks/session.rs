@@ -13,7 +13,6 @@ use tidemark_core::watch::watcher_bytes;
 use tidemark_core::{Failure, LockError};
 use tidemark_etcd::grpc;
 use tidemark_etcd::pb::{self, TxnRequest, TxnResponse};
-use tidemark_formats::ClusterVersion;
 use tidemark_kv::lease::CheckOpen;
 use tidemark_kv::{Command, Request};
 use tokio::sync::watch;
@@ -148,21 +147,10 @@ impl Session {
         Ok(TxnResponse { header: Some(header), ..reply })
     }
 
-    /// Whether no member can still run version 0.1.
-    pub fn is_upgraded(&self) -> bool {
-        self.service.backend.status.membership().version >= ClusterVersion::SECOND
-    }
-
     /// Whether a lease has certainly not ended. Its key does not prove that: a large lease loses its keys after its end.
     pub async fn is_open(&mut self, id: i64) -> bool {
-        if self.is_upgraded() {
-            let read = Command::CheckOpen(CheckOpen { id });
-            return self.call::<()>(Request::Command(read)).await.is_ok();
-        }
-        // The read may go to a leader of version 0.1.
-        let read = Command::TimeToLive(pb::LeaseTimeToLiveRequest { id, keys: false });
-        let reply = self.call::<pb::LeaseTimeToLiveResponse>(Request::Command(read)).await;
-        reply.is_ok_and(|(it, _)| it.ttl > 0)
+        let read = Command::CheckOpen(CheckOpen { id });
+        self.call::<()>(Request::Command(read)).await.is_ok()
     }
 
     /// Waits until the node has had no leader for too long.

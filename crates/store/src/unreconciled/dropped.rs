@@ -19,9 +19,6 @@ use tidemark_kv::{Table, View};
 use tidemark_log::Index;
 use tidemark_scheduler::{Class, Scheduler};
 
-use super::call::{StateReply, StateRequest};
-use super::donors::Donors;
-use super::listing::Listing;
 use crate::database::differences::{Described, name_of};
 use crate::database::history::floor_in;
 use crate::database::page::{PAGE_BYTES, Page};
@@ -35,6 +32,7 @@ use crate::rows::rocks::layout::{
 };
 use crate::rows::rocks::scan::{KeyRange, scan, split_at_tables};
 use crate::rows::rocks::undo::keys_of_records_after;
+use crate::transfer::{Donors, Listing, StateReply, StateRequest};
 
 /// Beyond so many dropped rows in about one table, the rest are listed as one range.
 const NAMED_ROWS_MAX: usize = if cfg!(test) { 5 } else { 1000 };
