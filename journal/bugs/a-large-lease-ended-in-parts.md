@@ -11,3 +11,5 @@
 **Tests** `the_last_step_of_a_lease_describes_the_rows_that_it_deletes` and the cases were expected failures. The former now runs at version 11. These were written with the fix, and not run without it:
 `a_lease_ends_at_one_revision_whatever_the_number_and_the_length_of_its_keys`, `the_end_of_a_large_lease_takes_only_its_keys_from_scans_and_counts`, `the_end_of_a_large_lease_has_the_events_of_its_own_keys` and
 `a_watcher_gets_the_end_of_a_large_lease_as_one_revision_with_previous_values`. The random interleavings of clears now have such ends too.
+
+**Closed since.** [Version 0.1 no longer runs beside this one](../decisions/330-version-0-1-no-longer-runs-beside-us.md), and nothing is written before cluster version 11, so no lease ends in steps.

@@ -30,3 +30,5 @@ It is skipped after `upgrade finish`, once the node has compared all its rows wi
 The returning node has the same rows in both, and so has every member that answers. Only the running hashes differ, and nobody can check those without the entries.
 So a rule that keeps the row in the first run brings back, or refuses, a deleted key in the second, which is every ordinary return.
 The donor's counts give no proof, since they are counted again from its rows. Its list of values could hint at a long value without a row, but says nothing of a short one. We did not build that.
+
+**Closed since.** [Version 0.1 no longer runs beside this one](../decisions/330-version-0-1-no-longer-runs-beside-us.md), and a state that has not been compared with every member is set aside unless its donor's history accounts for all its rows. No witness is asked any more.

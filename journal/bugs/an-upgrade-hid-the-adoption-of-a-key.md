@@ -16,3 +16,5 @@ That does not happen within one version: the adoption and the proclamation are t
 
 **Still open** An adoption with the same value leaves no trace under a leader of version 0.1, [as before](../decisions/220-who-may-delete-a-contenders-key.md) (`released-leader-hides-an-adoption`).
 A call could keep its key until `upgrade finish`, but every cancelled call would then block its queue until its lease ended. We did not build that.
+
+**Closed since.** [Version 0.1 no longer runs beside this one](../decisions/330-version-0-1-no-longer-runs-beside-us.md), so every adoption writes its key. The guard and both cases are gone.

@@ -10,3 +10,5 @@
 | An alarmed follower passed a second sale on to a leader of version 0.1 | Only the leader's list counts for a write | A node checks the keys of each request before it passes that on. Reads were first left out, until a second tester saw a lagging follower forward them (`alarmed-node-passes-a-read-on`). A client that writes to a leader of version 0.1 directly meets no new code, so nothing can stop it | `a_follower_passes_on_no_write_of_a_row_that_it_knows_to_differ`, `alarmed-node-passes-a-sale-on` |
 | A new leader sold such slots until its own pass got there | Members did not share what they knew | An alarmed node sends its list to the others. At first it only asked them to compare those rows with its own, which told an equally wrong leader nothing | `a_member_refuses_the_rows_of_which_it_is_told_and_later_describes_them`, `leader-is-told-of-a-difference`, `leader-is-told-by-an-equally-wrong-member` |
 | The runbook's first step never ended | A member behind the log gets no state, and so is never compared | The runbook and that node's status say to stop it and keep its disk | `a_node_takes_no_state_while_any_member_knows_of_a_difference_and_says_so`, `runbook-awaits-a-comparison-for-ever` |
+
+**Closed since.** [Version 0.1 no longer runs beside this one](../decisions/330-version-0-1-no-longer-runs-beside-us.md), so no node of that version can sell a row that the others list (`released-node-cannot-join`).

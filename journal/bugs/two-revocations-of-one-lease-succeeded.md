@@ -12,3 +12,5 @@ A leader of version 0.1 does not say that, so under it both can still succeed.
 **Tests** `of_racing_revocations_of_a_busy_lease_only_one_succeeds`, which failed before the fix, and `only_one_command_finds_a_lease_open_and_ends_it`.
 
 **Cost** None.
+
+**Closed since.** [Version 0.1 no longer runs beside this one](../decisions/330-version-0-1-no-longer-runs-beside-us.md), so every leader says whether it found the lease closed.

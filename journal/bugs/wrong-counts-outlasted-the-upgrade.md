@@ -27,3 +27,5 @@ Each pass of the scrub also counts every bucket again, and corrects it. Only for
 
 So a node with a large state would apply 7,000 writes a second, against a target of 40,000, and would do so during the upgrade. We left that out.
 To believe no count until the first comparison has ended would make every page of a range scan to its end, for as long as a member is down or the scrub is off. We did not build that.
+
+**Closed since.** [Version 0.1 no longer runs beside this one](../decisions/330-version-0-1-no-longer-runs-beside-us.md), and a state keeps no counts until it has been compared with every member (`a_count_is_right_as_soon_as_a_missed_row_is_overwritten`).
