@@ -15,11 +15,13 @@ RUN apt-get update \
     && rm -rf /var/lib/apt/lists/* \
     && groupadd --gid 10001 tidemark \
     && useradd --uid 10001 --gid 10001 --shell /usr/sbin/nologin tidemark \
-    && install --directory --owner 10001 --group 10001 --mode 0700 /var/lib/tidemark
+    && install --directory --owner 10001 --group 10001 --mode 0700 /var/lib/tidemark /var/lib/tidemark-machine
 COPY --from=build /usr/local/bin/tidemark /usr/local/bin/tidemark
 USER 10001:10001
-VOLUME /var/lib/tidemark
+# The second volume has what the node remembers of its cluster if the first is replaced or rolled back.
+VOLUME /var/lib/tidemark /var/lib/tidemark-machine
 ENV TIDEMARK_DATA_DIR=/var/lib/tidemark/data
+ENV XDG_STATE_HOME=/var/lib/tidemark-machine
 EXPOSE 2379 2380
 ENTRYPOINT ["tidemark"]
 CMD ["serve"]

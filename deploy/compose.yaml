@@ -40,27 +40,27 @@ services:
     <<: *node
     environment: {<<: *settings, TIDEMARK_NAME: n1}
     ports: ["127.0.0.1:2379:2379"]
-    volumes: ["data1:/var/lib/tidemark", "run1:/run/tidemark", "../certificates/n1:/etc/tidemark:ro"]
+    volumes: ["data1:/var/lib/tidemark", "machine1:/var/lib/tidemark-machine", "run1:/run/tidemark", "../certificates/n1:/etc/tidemark:ro"]
   n2:
     <<: *node
     environment: {<<: *settings, TIDEMARK_NAME: n2}
     ports: ["127.0.0.2:2379:2379"]
-    volumes: ["data2:/var/lib/tidemark", "run2:/run/tidemark", "../certificates/n2:/etc/tidemark:ro"]
+    volumes: ["data2:/var/lib/tidemark", "machine2:/var/lib/tidemark-machine", "run2:/run/tidemark", "../certificates/n2:/etc/tidemark:ro"]
   n3:
     <<: *node
     environment: {<<: *settings, TIDEMARK_NAME: n3}
     ports: ["127.0.0.3:2379:2379"]
-    volumes: ["data3:/var/lib/tidemark", "run3:/run/tidemark", "../certificates/n3:/etc/tidemark:ro"]
+    volumes: ["data3:/var/lib/tidemark", "machine3:/var/lib/tidemark-machine", "run3:/run/tidemark", "../certificates/n3:/etc/tidemark:ro"]
   n4:
     <<: *node
     environment: {<<: *settings, TIDEMARK_NAME: n4}
     ports: ["127.0.0.4:2379:2379"]
-    volumes: ["data4:/var/lib/tidemark", "run4:/run/tidemark", "../certificates/n4:/etc/tidemark:ro"]
+    volumes: ["data4:/var/lib/tidemark", "machine4:/var/lib/tidemark-machine", "run4:/run/tidemark", "../certificates/n4:/etc/tidemark:ro"]
   n5:
     <<: *node
     environment: {<<: *settings, TIDEMARK_NAME: n5}
     ports: ["127.0.0.5:2379:2379"]
-    volumes: ["data5:/var/lib/tidemark", "run5:/run/tidemark", "../certificates/n5:/etc/tidemark:ro"]
+    volumes: ["data5:/var/lib/tidemark", "machine5:/var/lib/tidemark-machine", "run5:/run/tidemark", "../certificates/n5:/etc/tidemark:ro"]
 
   # Docker empties a tmpfs volume when its last user stops, and the node would take that for a
   # reboot. This container keeps the runtime directories mounted while the nodes restart.
@@ -77,6 +77,12 @@ volumes:
   data3:
   data4:
   data5:
+  # What each node remembers of its cluster if its data is replaced or rolled back.
+  machine1:
+  machine2:
+  machine3:
+  machine4:
+  machine5:
   run1: &in-memory
     driver_opts: {type: tmpfs, device: tmpfs, o: "size=1m,uid=10001,gid=10001,mode=0700"}
   run2: *in-memory

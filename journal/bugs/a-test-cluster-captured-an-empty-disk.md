@@ -10,3 +10,8 @@
 The first fix needed a leader, and a tester got past it with a power cut. If fewer answer, the disk sees what it would if they had been removed, and still joins.
 
 **Test.** `an_empty_disk_joins_no_caller_that_its_own_cluster_does_not_know`, which fails with the mutant `JoinAnyCaller`. The model has no settings.
+
+## During an outage
+
+With the real members down, nobody objected: `staging-captures-a-disk-in-an-outage`. A caller must now be [known to the settings, the machine's record or one of their members](../decisions/350-a-machine-remembers-its-cluster.md).
+`an_empty_disk_joins_no_test_cluster_while_its_own_is_down` fails with the mutant `JoinUnopposedCaller`.

@@ -25,4 +25,7 @@ Remembering the directory's inode or the mount's source would also have refused 
 
 **Cost.** A bind mount is noticed only where `/proc` is mounted.
 
-**What is left.** A container whose host lacks the volume still has a mount from elsewhere, which [looks like a new disk](init-ran-on-unmounted-volumes.md). `init-on-an-empty-folder-from-elsewhere` shows that.
+## A folder from elsewhere
+
+A container whose host lacks the volume still has a mount, which looked like a new disk: `init-on-an-empty-folder-from-elsewhere`. A member now [records the mount's source](../decisions/350-a-machine-remembers-its-cluster.md) too.
+`init_refuses_an_empty_folder_from_elsewhere_but_not_an_emptied_volume` tests that on a real process.

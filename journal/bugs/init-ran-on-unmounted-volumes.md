@@ -10,6 +10,6 @@ We did not refuse whenever the runtime directory remembers another log. That wou
 
 **Test.** `a_volume_is_missing_only_if_the_log_is_now_on_a_file_system_above_it`. Only the two cases really unmount.
 
-**What is left.** Empty volumes that are mounted in place of the real ones look like new disks. So does everything on a new machine, or after a reboot if the node has no lasting folder.
+**What is left.** Everything looks like a new disk on a new machine, or after a reboot if the node has no lasting folder.
 
 A tester later read that each start rewrote the record in place, without an fsync, so that a power cut could empty it. It is now replaced atomically, and only if it differs. `a_record_is_never_overwritten_in_place` was written with that fix. No test checks the fsyncs.

@@ -153,8 +153,8 @@ fn announce(mode: tidemark_log::Mode, dir: &Path, nodes: &[Node]) {
     outln!("  tidemark status --endpoints {endpoints} --watch");
 }
 
-/// One node's process. Beside its data directory `n1` are its log messages, `n1.log`, and its
-/// process id, `n1.pid`.
+/// One node's process. Beside its data directory `n1` are its log messages, `n1.log`, its
+/// process id, `n1.pid`, and its machine's record, in `n1.machine`.
 struct Node {
     spec: NodeSpec,
     flags: Vec<String>,
@@ -207,6 +207,8 @@ impl Node {
         // In a process group of its own, the node does not get the terminal's Ctrl-C as well as
         // the signal that we send it.
         command.args(&self.flags).process_group(0);
+        // What the nodes remember of their cluster goes when its directory is deleted.
+        command.env("CACHE_DIRECTORY", self.spec.data_dir.with_extension("machine"));
         let pid = self.process.insert(Process::spawn(command, &self.spec.log_path)?).id();
         Ok(fs::write(self.spec.data_dir.with_extension("pid"), format!("{pid}\n"))?)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_formats::ClusterVersion;
 use tidemark_log::Mode;
 
-use crate::{Host, Name};
+use crate::{Host, MachineRecord, Name};
 
 /// Ticks in the shortest election timeout. The host picks the length of a tick.
 pub const ELECTION_TICKS: u64 = 12;
@@ -30,6 +30,8 @@ pub struct Config {
     pub client_address: String,
     /// Where this process runs.
     pub host: Host,
+    /// What this machine had [recorded](crate::Replica::machine_record) when the process started.
+    pub record: Option<MachineRecord>,
     /// The latest cluster version that this program has.
     pub newest_version: ClusterVersion,
     /// The durability mode that the cluster must have.

@@ -3,8 +3,9 @@
 use crate::agreement::election::{Forecast, awaiting_more_voters};
 use crate::cluster::bootstrap;
 use crate::cluster::status_exchange::StatusExchange;
+use crate::ids::Name;
 use crate::node::context::Context;
-use crate::safety::{quorum, sole_voter};
+use crate::safety::{quorum, sole_voter, trust};
 use crate::serving::catch_up::StateTracker;
 use crate::serving::fetch::Fetch;
 use crate::serving::fitness::Fitness;
@@ -48,7 +49,7 @@ pub(crate) fn waiting(
         return Some(Waiting::Forked(name.clone()));
     }
     if cx.leader().is_none() {
-        let awaited = sole_voter::awaited(cx);
+        let (awaited, forgotten) = (sole_voter::awaited(cx), sole_voter::forgotten(cx));
         return Some(match Forecast::new(cx).why_no_leader(cx) {
             waiting @ Waiting::NoMajority { .. } => {
                 let moved =
@@ -57,6 +58,9 @@ pub(crate) fn waiting(
             }
             waiting @ Waiting::DisksGone { .. } => {
                 cx.identity.left_address().map_or(waiting, |own| Waiting::Moved(own.to_owned()))
+            }
+            Waiting::Election if !forgotten.is_empty() => {
+                Waiting::WasNotAlone { members: forgotten.into_iter().cloned().collect() }
             }
             Waiting::Election if !awaited.is_empty() && cx.now >= cx.config.listen_ticks => {
                 Waiting::MayNotBeAlone { awaited: awaited.into_iter().cloned().collect() }
@@ -115,6 +119,7 @@ pub(crate) fn is_left_out(cx: &Context, waiting: &Waiting) -> bool {
         Waiting::Claimed { has_leader, .. } => *has_leader,
         Waiting::Joining => cx.membership().is_established(),
         Waiting::Orphaned
+        | Waiting::UnknownCaller(_)
         | Waiting::Stranger(_)
         | Waiting::UnknownHere(_)
         | Waiting::NoSeat { .. }
@@ -142,9 +147,10 @@ fn why_no_cluster(cx: &Context, exchange: &StatusExchange, state: &StateTracker)
             let live_caller = claim.filter(|it| it.has_leader).map(|it| it.caller);
             Waiting::Seed { last: seed.last.index, live_caller }
         }
-        (None, Some(claim)) if claim.has_seat => {
-            Waiting::Claimed { caller: claim.caller, has_leader: claim.has_leader }
-        }
+        (None, Some(claim)) if claim.has_seat => match unknown_caller(cx, exchange) {
+            Some(caller) => Waiting::UnknownCaller(caller),
+            None => Waiting::Claimed { caller: claim.caller, has_leader: claim.has_leader },
+        },
         (None, Some(claim)) if cx.config.initial_cluster.contains_key(&claim.caller) => {
             no_seat(cx, exchange.vacant_addresses(&claim.caller))
         }
@@ -153,4 +159,13 @@ fn why_no_cluster(cx: &Context, exchange: &StatusExchange, state: &StateTracker)
         }
         _ => Waiting::Orphaned,
     }
+}
+
+/// A caller whose cluster has admitted this empty disk, which has listened and does not believe it.
+fn unknown_caller(cx: &Context, exchange: &StatusExchange) -> Option<Name> {
+    let dialled = exchange.addresses(cx);
+    let mut admitting =
+        cx.peers.occupants(cx.now).filter(|(_, it)| it.membership.member(cx.disk()).is_some());
+    let (name, _) = admitting.find(|caller| !trust::may_admit_us(cx, &dialled, *caller))?;
+    (cx.now >= cx.config.listen_ticks).then(|| name.clone())
 }

@@ -27,6 +27,7 @@ fn config(mode: Mode) -> Config {
         mode,
         host: Host { machine: Some(1), runtime_dir: 1, booted_at: None },
         join: false,
+        record: None,
         has_data_set_aside: false,
         listen_ticks: 0,
         newest_version: tidemark_replica::ClusterVersion::NEWEST,

@@ -23,6 +23,7 @@ use crate::cpu_time::ThreadCpu;
 use crate::error::{Exit, NodeError};
 use crate::event::Event;
 use crate::lost_tail::{LEADER_WAIT_MAX, Outline, may_take_back};
+use crate::machine_record::Recorder;
 use crate::observe::metrics::{Metrics, Stage};
 use crate::observe::reporter::StatusReporter;
 use crate::observe::stage_timer::StageTimer;
@@ -51,6 +52,8 @@ pub(crate) struct Driver {
     pub links: Links,
     pub receiver: Receiver,
     pub roster: RosterPublisher,
+    /// This is `None` if the path of the log cannot be resolved.
+    pub recorder: Option<Recorder>,
     pub readers: Readers,
     pub catch_up: CatchUp,
     pub reporter: StatusReporter,
@@ -292,6 +295,9 @@ impl Driver {
         self.log.set_poll_time(polling::workers::poll_time().unwrap_or_default());
         self.receiver.tick(replica.is_leader(), replica.committed().index, now);
         self.links.spare_driver(self.receiver.is_in_use());
+        if let Some(recorder) = &mut self.recorder {
+            recorder.tick(replica.machine_record(), now);
+        }
         self.reporter.tick(self.core.replica());
         self.scheduling.inform(&self.catch_up.scheduler, &self.log, self.core.replica());
     }

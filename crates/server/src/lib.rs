@@ -52,7 +52,7 @@
 //! | `scrub` | 0 or 1 | Rereads the log and the state to find corruption. |
 //! | `disk-space` | 1 | Measures free space, and raises the `NOSPACE` alarm. |
 //! | `tidemark` (main) | 1 | Handles start-up, shutdown, signals, state transfers and the reloading of certificates. Returns freed memory to the system when the node is idle or near its limit. |
-//! | `background` | one for each piece of work | Does the main thread's blocking work, such as reading old entries for a follower. Checks passwords, at the lowest priority. |
+//! | `background` | one for each piece of work | Does the main thread's blocking work, such as reading old entries for a follower. Checks passwords, at the lowest priority. Writes the machine's record. |
 //! | `transfer` | up to 41, during a transfer | Each waits for one request to a donor, or checks rows. |
 //! | `messages` | 1 | Writes log lines, and drops them if it falls behind. An exit waits for it for at most 5 s. |
 //! | `close` | 1, at exit | Closes the log and the state, so that a hung disk cannot prevent the exit. |
@@ -71,6 +71,7 @@ pub mod formats;
 mod gate;
 mod host;
 mod lost_tail;
+mod machine_record;
 mod mailbox;
 mod mounts;
 mod moving;

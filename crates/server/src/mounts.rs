@@ -35,13 +35,13 @@ fn unescape(path: &str) -> PathBuf {
     escapes.iter().fold(path.to_owned(), |path, (code, text)| path.replace(code, text)).into()
 }
 
-/// The mount point of an existing folder, if the system tells it.
-pub(crate) fn top_of(dir: &Path) -> Option<PathBuf> {
+/// The mount point of an existing folder, and the folder of the file system that is mounted there, if the system tells them.
+pub(crate) fn top_and_source_of(dir: &Path) -> Option<(PathBuf, PathBuf)> {
     let table = std::fs::read("/proc/self/mountinfo").ok()?;
-    top_in(&String::from_utf8_lossy(&table), mount_id(dir)?)
+    top_and_source_in(&String::from_utf8_lossy(&table), mount_id(dir)?)
 }
 
-fn top_in(table: &str, id: u64) -> Option<PathBuf> {
+fn top_and_source_in(table: &str, id: u64) -> Option<(PathBuf, PathBuf)> {
     let mut mounts: HashMap<u64, Mount> = table.lines().filter_map(Mount::parse).collect();
     let mut mount = mounts.remove(&id)?;
     while let Some(parent) = mounts.remove(&mount.parent)
@@ -49,7 +49,7 @@ fn top_in(table: &str, id: u64) -> Option<PathBuf> {
     {
         mount = parent;
     }
-    Some(mount.top)
+    Some((mount.top, mount.source))
 }
 
 #[cfg(target_os = "linux")]
@@ -80,7 +80,9 @@ mod tests {
         ];
         let table = cases.map(|(line, _)| line).join("\n");
         for (id, (line, top)) in (1..).zip(cases) {
-            assert_eq!(top_in(&table, id), Some(top.into()), "{line}");
+            assert_eq!(top_and_source_in(&table, id).unwrap().0, Path::new(top), "{line}");
         }
+        let sources = [3, 6].map(|id| top_and_source_in(&table, id).unwrap().1);
+        assert_eq!(sources, ["/@", "/@/volume"].map(PathBuf::from));
     }
 }

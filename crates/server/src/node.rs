@@ -23,6 +23,7 @@ use crate::driver::{Driver, StopProgress};
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
 use crate::formats::{self, Entries};
+use crate::machine_record::{Recollection, Recorder};
 use crate::net::listen::{listen_on, warn_if_out_of_reach};
 use crate::net::tls::{self, PeerTls, Reloader};
 use crate::observe::metrics::Metrics;
@@ -67,7 +68,9 @@ impl Node {
         let (inbox, events) = Inbox::new();
         let scheduler = Scheduler::new(config.background_bytes_per_second);
         let (watchdog, status) = (Watchdog::default(), Arc::new(SharedStatus::default()));
-        let (storage, store, core) = Storage::open(config, &inbox, &scheduler, &watchdog)?;
+        let recollection = Recollection::read(config);
+        let (storage, store, core) =
+            Storage::open(config, &inbox, &scheduler, &watchdog, recollection.as_ref())?;
         let (replica, Storage { log, applier, barrier, .. }) = (core.replica(), &storage);
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
         let metrics = new_metrics(config, &storage);
@@ -123,6 +126,7 @@ impl Node {
             links,
             receiver: Receiver::new(driver_runtime.clone(), config.receiver_rate),
             roster,
+            recorder: recollection.map(Recorder::new),
             readers,
             catch_up: catch_up.clone(),
             reporter,

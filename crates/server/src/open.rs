@@ -14,8 +14,8 @@ use crate::api::call::caller::Caller;
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::event::{Event, Inbox};
+use crate::machine_record::Recollection;
 use crate::recover::{LogFiles, name_unnamed_seed, raise_old_seed};
-use crate::volume::VolumeRecords;
 
 pub(crate) struct Opened {
     pub core: Core<Caller>,
@@ -31,6 +31,7 @@ pub(crate) fn open(
     snapshot_guard: &SnapshotGuard,
     inbox: &Inbox,
     scheduler: &Scheduler,
+    recollection: Option<&Recollection>,
 ) -> Result<Opened, NodeError> {
     crate::recover::restore::refuse_if_unfinished(&config.data_dir)?;
     let log = LogFiles(config.for_log());
@@ -44,14 +45,13 @@ pub(crate) fn open(
         corruptions: 0,
     };
     let mut replica_config = config.for_replica(fastrand::u64(..));
-    let volumes = VolumeRecords::of(config);
-    let missing_volume = volumes.as_ref().and_then(VolumeRecords::missing_volume);
-    replica_config.has_data_set_aside |= missing_volume.is_some();
+    let missing_volume = |has_cluster| recollection?.missing_volume(has_cluster);
+    replica_config.record = recollection.and_then(Recollection::cluster);
+    replica_config.has_data_set_aside |= missing_volume(false).is_some();
     let (mut core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
-    if let Some(warning) = missing_volume {
+    let identity = core.replica().identity();
+    if let Some(warning) = missing_volume(identity.mode().is_some() || identity.seed.is_some()) {
         tracing::warn!("{warning}");
-    } else if let Some(volumes) = volumes {
-        volumes.save();
     }
     core.expire_leases(config.tick());
     core.add_chore(Sweeping::new(config.tick()));

@@ -137,6 +137,7 @@ impl Config {
             initial_cluster: initial_cluster.collect(),
             client_address: self.advertise_client.to_string(),
             host: crate::host::identify(self),
+            record: None,
             mode: self.durability.into(),
             join: self.join,
             has_data_set_aside: crate::observe::set_aside::is_any(self),

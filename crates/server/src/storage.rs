@@ -14,6 +14,7 @@ use crate::api::call::caller::Caller;
 use crate::config::Config;
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
+use crate::machine_record::Recollection;
 use crate::open::{Opened, open};
 use crate::runtime_thread::RuntimeThread;
 use crate::workers::apply::Applier;
@@ -54,13 +55,15 @@ impl Storage {
         inbox: &Inbox,
         scheduler: &Scheduler,
         watchdog: &Watchdog,
+        recollection: Option<&Recollection>,
     ) -> Result<(Self, Arc<Store>, Core<Caller>), NodeError> {
         let barrier = Arc::new(SnapshotBarrier::new(inbox.mailbox(|()| Event::SyncWanted)));
         let guard: SnapshotGuard = {
             let barrier = barrier.clone();
             Arc::new(move |index| barrier.wait_until_durable(index))
         };
-        let Opened { log, store, core, corruptions } = open(config, &guard, inbox, scheduler)?;
+        let Opened { log, store, core, corruptions } =
+            open(config, &guard, inbox, scheduler, recollection)?;
 
         let reports = inbox.mailbox(Event::State);
         let applier = Applier::start(

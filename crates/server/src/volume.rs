@@ -1,90 +1,93 @@
-//! Remembers outside the log's volume that there is such a volume, so that `init` notices when it is not mounted.
+//! Identifies the volume that a folder is on, so that `init` notices when the ledger's is not mounted.
 //!
-//! The empty folder under a mount point looks like a new disk. If every member started on one, `init` would
-//! make an empty ledger, in which every slot is free again. A data directory that was deleted on purpose,
-//! or a new disk at the same place, is still on a volume, and so holds up nothing.
+//! The empty folder under a mount point looks like a new disk, and so does one that a container is given in its
+//! volume's place. If every member started on one, `init` would make an empty ledger, in which every slot is free again.
 
-use std::io::{self, Write};
-use std::os::unix::ffi::OsStrExt;
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
-use crate::config::Config;
+use serde::{Deserialize, Serialize};
+
 use crate::mounts;
 
-/// The files that say at which mount point a node has last found its log.
-pub(crate) struct VolumeRecords {
-    files: Vec<PathBuf>,
-    /// The present tops of its file system and of its mount. Only the second shows a bind mount within one file system.
-    mount_points: [PathBuf; 2],
+/// The tops of a folder's file system and of its mount. Only the second shows a bind mount within one file system.
+pub(crate) type MountPoints = [PathBuf; 2];
+
+/// What a mount shows. It has no device number, since those change when a machine reboots.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Source {
+    /// The folder, as a path within its file system, if the system tells it.
+    pub folder: Option<String>,
+    /// The kind of that file system, as Linux numbers them.
+    pub kind: Option<u32>,
+    /// Identifies that file system for as long as it exists, if anything does.
+    pub file_system: Option<u64>,
 }
 
-impl VolumeRecords {
-    /// The record in the runtime directory serves a node that has no other place. It lasts until a reboot.
-    pub fn of(config: &Config) -> Option<Self> {
-        let log_dir = std::path::absolute(config.log_dir()).ok()?;
-        let name = format!("volume-{:016x}", crate::host::hash(log_dir.as_os_str().as_bytes()));
-        let dirs = lasting_dir().into_iter().chain([config.runtime_dir.clone()]);
-        let files = dirs.map(|dir| dir.join(&name)).collect();
-        Some(Self { files, mount_points: mount_points(&log_dir)? })
-    }
-
-    /// What to tell the operator, if the log was on a volume that is not mounted now.
-    pub fn missing_volume(&self) -> Option<String> {
-        let records: Vec<String> = self.files.iter().flat_map(fs::read_to_string).collect();
-        let mut pairs = records.iter().flat_map(|it| it.split('\0').zip(&self.mount_points));
-        let (volume, _) =
-            pairs.find(|(then, now)| Path::new(then).ancestors().skip(1).any(|it| it == *now))?;
-        let files: Vec<_> = self.files.iter().map(|it| it.to_string_lossy()).collect();
-        Some(format!(
-            "this node's log was on a volume at {volume}, which is not mounted. Stop the node and \
-             mount it. If it is gone for good, delete {}, and restart the node",
-            files.join(" and ")
-        ))
-    }
-
-    /// Records the present volume. A place that cannot be written is left out, since the node works without it.
-    pub fn save(&self) {
-        let is_on_a_volume = self.mount_points.iter().any(|it| it.parent().is_some());
-        let record = self.mount_points.each_ref().map(|it| it.as_os_str().as_bytes()).join(&0);
-        for file in self.files.iter().filter(|_| is_on_a_volume) {
-            if let Err(error) = replace(file, &record) {
-                tracing::info!("the log's volume is not recorded in {}: {error}", file.display());
-            }
+impl Source {
+    /// What is unknown on either side is no difference.
+    pub fn differs_from(&self, other: &Self) -> bool {
+        fn differ<T: PartialEq>(ours: Option<T>, theirs: Option<T>) -> bool {
+            ours.zip(theirs).is_some_and(|(ours, theirs)| ours != theirs)
         }
+        differ(self.folder.as_ref(), other.folder.as_ref())
+            || differ(self.kind, other.kind)
+            || differ(self.file_system, other.file_system)
     }
 }
 
-/// A power cut or a full disk leaves either the old record or the new one.
-fn replace(file: &Path, record: &[u8]) -> io::Result<()> {
-    let file = std::path::absolute(file)?;
-    let dir = file.parent().expect("a record is in a folder");
-    if fs::read(&file).is_ok_and(|known| known == record) {
-        return Ok(());
+/// Where a folder is, or would be created.
+#[derive(Clone)]
+pub(crate) struct Volume {
+    pub mount_points: MountPoints,
+    pub source: Source,
+}
+
+impl Volume {
+    pub fn of(dir: &Path) -> Option<Self> {
+        let existing = dir.ancestors().find_map(|it| it.canonicalize().ok())?;
+        let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+        let top = existing.ancestors().take_while(|it| device(it) == device(&existing)).last()?;
+        let (mount_point, folder) = mounts::top_and_source_of(&existing).unzip();
+        let mount_point = mount_point.unwrap_or_else(|| top.to_owned());
+        let is_whole = folder.as_deref() == Some(Path::new("/"));
+        let kind = kind_of(&mount_point);
+        let source = Source {
+            kind,
+            folder: folder.map(|it| it.to_string_lossy().into_owned()),
+            file_system: kind.and_then(|kind| file_system_id(kind, &mount_point, is_whole)),
+        };
+        Some(Self { mount_points: [top.to_owned(), mount_point], source })
     }
-    let new_dirs = dir.ancestors().take_while(|it| !it.exists()).count();
-    fs::create_dir_all(dir)?;
-    let mut draft = tempfile::NamedTempFile::new_in(dir)?;
-    draft.write_all(record)?;
-    draft.as_file().sync_all()?;
-    draft.persist(&file)?;
-    dir.ancestors().take(new_dirs + 1).try_for_each(|it| fs::File::open(it)?.sync_all())
+
+    /// The one of these earlier mount points at which nothing is mounted now, if there is one.
+    pub fn unmounted<'a>(&self, earlier: &'a MountPoints) -> Option<&'a Path> {
+        let mut pairs = earlier.iter().zip(&self.mount_points);
+        Some(pairs.find(|(then, now)| then.ancestors().skip(1).any(|it| it == *now))?.0)
+    }
 }
 
-/// A folder that outlasts a reboot: the one that systemd provides, or else the user's own.
-fn lasting_dir() -> Option<PathBuf> {
-    let given = |name| env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
-    let users = given("XDG_STATE_HOME").or_else(|| Some(given("HOME")?.join(".local/state")));
-    given("CACHE_DIRECTORY").or(users.map(|it| it.join("tidemark")))
+/// Three kinds of file system derive their id from their UUID. XFS gives its device number instead, so there
+/// the birth of the root folder serves, if the mount at `top` shows that `is_whole`.
+fn file_system_id(kind: u32, top: &Path, is_whole: bool) -> Option<u64> {
+    const EXT4: u32 = 0xef53;
+    const BTRFS: u32 = 0x9123_683e;
+    const ZFS: u32 = 0x2fc1_2fc1;
+    const XFS: u32 = 0x5846_5342;
+    match kind {
+        EXT4 | BTRFS | ZFS => Some(rustix::fs::statvfs(top).ok()?.f_fsid),
+        XFS if is_whole => {
+            let born = fs::metadata(top).ok()?.created().ok()?;
+            Some(born.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as u64)
+        }
+        _ => None,
+    }
 }
 
-/// The tops of the file system and of the mount on which `dir` is, or would be created.
-fn mount_points(dir: &Path) -> Option<[PathBuf; 2]> {
-    let existing = dir.ancestors().find_map(|it| it.canonicalize().ok())?;
-    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
-    let top = existing.ancestors().take_while(|it| device(it) == device(&existing)).last()?;
-    Some([top.to_owned(), mounts::top_of(&existing).unwrap_or_else(|| top.to_owned())])
+fn kind_of(top: &Path) -> Option<u32> {
+    let kind = rustix::fs::statfs(top).ok()?.f_type as u32;
+    cfg!(target_os = "linux").then_some(kind)
 }
 
 #[cfg(test)]
@@ -92,56 +95,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_volume_is_missing_only_if_the_log_is_now_on_a_file_system_above_it() {
-        let dir = tempfile::tempdir().unwrap();
-        let files = vec![dir.path().join("lasting/record"), dir.path().join("runtime/record")];
-        let on = |path: &str| VolumeRecords {
-            files: files.clone(),
-            mount_points: [path.into(), path.into()],
-        };
-        assert_eq!(on("/").missing_volume(), None, "the first day");
-        on("/srv/ledger").save();
-        fs::remove_file(&files[1]).unwrap();
-        assert!(on("/srv").missing_volume().unwrap().contains("a volume at /srv/ledger"));
-        assert_eq!(on("/srv/ledger").missing_volume(), None);
-        assert_eq!(on("/srv/ledger/log").missing_volume(), None);
-        fs::remove_file(&files[0]).unwrap();
-        assert_eq!(on("/srv").missing_volume(), None, "the remedy");
-    }
-
-    #[test]
-    fn a_missing_bind_mount_is_noticed_and_a_present_one_hides_no_missing_volume() {
-        let dir = tempfile::tempdir().unwrap();
-        let on = |tops: [&str; 2]| VolumeRecords {
-            files: vec![dir.path().join("record")],
-            mount_points: tops.map(PathBuf::from),
-        };
-        on(["/", "/srv/ledger"]).save();
-        assert!(on(["/", "/"]).missing_volume().is_some());
-        on(["/srv/ledger", "/srv/ledger"]).save();
-        assert!(on(["/", "/srv/ledger"]).missing_volume().is_some());
-    }
-
-    #[test]
-    fn a_record_is_never_overwritten_in_place() {
-        let dir = tempfile::tempdir().unwrap();
-        let (file, old) = (dir.path().join("record"), dir.path().join("old"));
-        let on = |path: &str| VolumeRecords {
-            files: vec![file.clone()],
-            mount_points: [path.into(), path.into()],
-        };
-        on("/srv/a").save();
-        fs::hard_link(&file, &old).unwrap();
-        on("/srv/b").save();
-        assert_eq!(
-            [&old, &file].map(|it| fs::read_to_string(it).unwrap()),
-            ["/srv/a\0/srv/a", "/srv/b\0/srv/b"]
-        );
-    }
-
-    #[test]
     fn a_folder_that_does_not_exist_is_on_the_file_system_of_its_parents() {
-        let tops = mount_points(Path::new("/proc/self/no/log"));
-        assert_eq!(tops, Some(["/proc"; 2].map(PathBuf::from)));
+        let volume = Volume::of(Path::new("/proc/self/no/log")).unwrap();
+        assert_eq!(volume.mount_points, ["/proc"; 2].map(PathBuf::from));
+        assert_eq!(
+            volume.source,
+            Source { folder: Some("/".into()), kind: Some(0x9fa0), file_system: None }
+        );
+        assert!(volume.source.differs_from(&Volume::of(Path::new("/sys")).unwrap().source));
+    }
+
+    #[test]
+    fn a_folder_that_is_deleted_and_made_again_has_the_same_source() {
+        let dir = tempfile::tempdir().unwrap();
+        let source = || Volume::of(&dir.path().join("data")).unwrap().source;
+        let before = source();
+        fs::create_dir(dir.path().join("data")).unwrap();
+        assert_eq!(source(), before);
     }
 }

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use tidemark_model::{Search, copies, disks, recovery, restores, skips, upgrades};
+use tidemark_model::{Search, copies, disks, machines, recovery, restores, skips, upgrades};
 
 fn main() -> ExitCode {
     let mut run = Run { filter: std::env::args().nth(1).unwrap_or_default(), has_failed: false };
@@ -20,6 +20,7 @@ fn main() -> ExitCode {
     for scenario in copies::Scenario::ALL {
         run.expect_safe(&format!("copies: {scenario:?}"), || copies::search(scenario, None));
     }
+    run.expect_safe("machines", || machines::search(None));
     for scenario in [skips::Scenario::QUICK].into_iter().chain(skips::Scenario::LONG) {
         run.expect_safe(&format!("skips: {scenario:?}"), || skips::search(scenario, None));
     }

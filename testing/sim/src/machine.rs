@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tidemark_core::CpuShares;
 use tidemark_log::Index;
-use tidemark_replica::{ClusterVersion, Host, Name, SeededNode, Space};
+use tidemark_replica::{ClusterVersion, Host, MachineRecord, Name, SeededNode, Space};
 
 use crate::agenda::Time;
 use crate::host::process::Process;
@@ -33,6 +33,8 @@ pub struct Machine {
     pub address: String,
     /// What its next process takes for its machine and its runtime directory.
     pub host: Host,
+    /// What it remembers outside its disk.
+    pub record: Option<MachineRecord>,
     /// The latest cluster version that its next process has.
     pub program: ClusterVersion,
     pub process: Option<Box<Process>>,
@@ -73,6 +75,7 @@ impl Machine {
             name: name_of(number),
             address: address_of(number),
             host: Host { machine: Some(number as u64), runtime_dir: 0, booted_at: None },
+            record: None,
             program: ClusterVersion::NEWEST,
             process: None,
             incarnation: 0,

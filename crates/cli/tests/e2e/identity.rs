@@ -165,7 +165,8 @@ async fn a_member_that_is_made_from_a_copy_of_another_leaves_its_runtime_file_al
 
     let take_files = |node: &Node| {
         let dir = default_runtime_dir(&node.data_dir).unwrap();
-        let files = fs::read_dir(&dir).unwrap().count();
+        let is_logs = |it: &fs::DirEntry| !it.file_name().to_string_lossy().starts_with("volume-");
+        let files = fs::read_dir(&dir).unwrap().flatten().filter(is_logs).count();
         fs::remove_dir_all(dir).unwrap();
         files
     };

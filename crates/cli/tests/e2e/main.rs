@@ -39,6 +39,7 @@ mod last_copy;
 mod last_write;
 mod leases;
 mod locks;
+mod machine_record;
 mod manual;
 mod many_files;
 mod members;

@@ -9,6 +9,16 @@ macro_rules! members {
             EmptyDiskIgnoresSoleVoter,
             /// An empty disk joins a caller that the nodes in its settings do not know.
             JoinAnyCaller,
+            /// An empty disk joins any caller while the nodes that it knows of are down.
+            JoinUnopposedCaller,
+            /// An empty disk believes no member that only its machine's record names.
+            EmptyDiskIgnoresRecord,
+            /// A rebooted sole voter serves although its machine has recorded a later membership.
+            SoleVoterIgnoresRecord,
+            /// A machine records the membership of a disk that may be an old copy.
+            RecordUnconfirmed,
+            /// A machine records a membership before its disk has saved it.
+            RecordUnsaved,
             /// A status shows a membership that is not saved yet.
             ShowUnsavedMembership,
             /// A seed promotes the first learner that has copied its state.

@@ -216,6 +216,12 @@ impl Replica {
         })
     }
 
+    /// What the host must now keep outside the disk, and give to the next start as [`crate::Config::record`]. `None`
+    /// leaves the last record as it is. Nothing waits for it to be written.
+    pub fn machine_record(&self) -> Option<crate::MachineRecord> {
+        crate::safety::sole_voter::to_record(&self.cx)
+    }
+
     /// How far watchers may read the log now, or why they may not. The host passes this on to its
     /// watchers after each poll.
     pub fn watch_limit(&self) -> Result<WatchLimit, WatchRefusal> {

@@ -285,7 +285,7 @@ impl Replica {
             // An empty disk joins a cluster only on the word of a node that it has itself dialled.
             if echoes_this_process
                 && may_join(&self.cx, &status.membership)
-                && trust::may_admit_us(&self.cx, from, status)
+                && trust::may_admit_us(&self.cx, &self.addresses(), (from, status))
             {
                 self.join(status.membership.clone());
             }

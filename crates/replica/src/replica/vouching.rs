@@ -43,7 +43,7 @@ impl Replica {
     pub(super) fn advice_on_vouching(&self, waiting: &Waiting) -> String {
         match waiting {
             Waiting::Unconfirmed { rebooted, .. } if rebooted.contains(&self.cx.config.name) => {}
-            Waiting::MayNotBeAlone { .. } => {}
+            Waiting::MayNotBeAlone { .. } | Waiting::WasNotAlone { .. } => {}
             _ => return String::new(),
         }
         if self.is_vouched_for {

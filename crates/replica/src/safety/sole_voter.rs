@@ -9,13 +9,45 @@ use std::collections::BTreeSet;
 use tidemark_log::Position;
 use tidemark_mutant::mutant;
 
-use crate::Name;
 use crate::node::context::{Context, Urgency};
 use crate::protocol::status::PeerStatus;
 use crate::safety::rollback::{self, RollbackDetector};
+use crate::{MachineRecord, Name};
 
 fn is_sole_voter(cx: &Context) -> bool {
     cx.is_voter() && cx.membership().voters().count() == 1
+}
+
+fn is_unconfirmed_sole_voter(cx: &Context) -> bool {
+    is_sole_voter(cx) && !cx.identity.doubt.is_confirmed()
+}
+
+/// Whether this node may take part, as far as the rules for a sole voter go.
+pub(crate) fn has_asked_everybody(cx: &Context) -> bool {
+    awaited(cx).is_empty() && forgotten(cx).is_empty()
+}
+
+/// The other members of a later membership that the machine of an unconfirmed sole voter has recorded. Its disk is
+/// then an old copy, and it takes no part until they have corrected it or the operator has vouched for it.
+///
+/// A founds a cluster alone, which grows to five, and A keeps its settings. The power fails, and A boots first,
+/// on a snapshot from when it was alone. Neither that disk nor those settings name anybody whom it could ask.
+pub(crate) fn forgotten(cx: &Context) -> Vec<&Name> {
+    mutant!(SoleVoterIgnoresRecord => return Vec::new());
+    let is_later = |it: &&MachineRecord| it.is_ahead_of(cx.membership());
+    let record = cx.config.record.as_ref().filter(|_| is_unconfirmed_sole_voter(cx));
+    record.filter(is_later).into_iter().flat_map(MachineRecord::others).collect()
+}
+
+/// What the machine must record now. Only a confirmed member's saved membership replaces the record.
+///
+/// In the example above, A would otherwise record that it is alone, and serve after its next restart.
+pub(crate) fn to_record(cx: &Context) -> Option<MachineRecord> {
+    let record = || MachineRecord::of(cx.membership(), &cx.config.name);
+    mutant!(RecordUnconfirmed => return record());
+    let is_member = cx.me().is_some() && !cx.has_withdrawn();
+    mutant!(RecordUnsaved => return (is_member && cx.identity.doubt.is_confirmed()).then(record)?);
+    (is_member && cx.identity.doubt.is_confirmed() && cx.is_membership_saved).then(record)?
 }
 
 /// The nodes that an unconfirmed sole voter must still hear before it takes part: every other that its settings
@@ -25,7 +57,7 @@ fn is_sole_voter(cx: &Context) -> bool {
 /// it was alone. If it only listened for a moment, it would sell that slot again.
 pub(crate) fn awaited(cx: &Context) -> BTreeSet<&Name> {
     mutant!(SoleVoterAsksNobody => return BTreeSet::new());
-    if cx.identity.doubt.is_confirmed() || !is_sole_voter(cx) {
+    if !is_unconfirmed_sole_voter(cx) {
         return BTreeSet::new();
     }
     let ours = cx.membership();
@@ -79,5 +111,42 @@ pub(crate) fn overrule(
         && cx.identity.overruled.insert(from.clone(), witnessed) != Some(witnessed)
     {
         cx.request_save(Urgency::Lazy);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Mode;
+
+    use super::*;
+    use crate::saved::membership::Membership;
+    use crate::testing::{at, context, name};
+
+    /// A rebooted sole voter, whose machine has recorded so many voters at that index.
+    fn rebooted(voters: u64, index: u64) -> Context {
+        let recorded = context(Mode::Strict, voters).membership().clone();
+        let recorded = Membership { position: at(1, index), ..recorded };
+        let mut cx = context(Mode::Strict, 1);
+        cx.config.record = MachineRecord::of(&recorded, &name(0));
+        cx.identity.doubt.note_reboot();
+        cx
+    }
+
+    #[test]
+    fn only_a_later_record_with_other_members_holds_up_a_sole_voter() {
+        assert_eq!(forgotten(&rebooted(3, 9)), [&name(1), &name(2)]);
+        assert!(has_asked_everybody(&rebooted(1, 9)), "it has always been alone");
+        assert!(has_asked_everybody(&rebooted(3, 0)), "the record lags behind a removal");
+    }
+
+    #[test]
+    fn the_operators_word_replaces_the_record() {
+        let mut cx = rebooted(3, 9);
+        assert!(!has_asked_everybody(&cx) && to_record(&cx).is_none());
+        cx.identity.doubt.confirm();
+        assert!(has_asked_everybody(&cx));
+        cx.config.record = to_record(&cx);
+        cx.identity.doubt.note_reboot();
+        assert!(cx.config.record.is_some() && has_asked_everybody(&cx));
     }
 }

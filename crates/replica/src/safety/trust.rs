@@ -61,22 +61,40 @@ pub(crate) fn believes(cx: &Context, name: &Name) -> bool {
     !cx.has_cluster() || cx.membership().has_name(name)
 }
 
-/// An empty disk joins on the word of a caller that its settings do not name only once it has listened for those that they
-/// do, and they have neither a leader nor a majority of the same cluster without that caller.
+/// An empty disk joins on the word of a caller that its settings name. Any other must be in its machine's record, or be a
+/// member to a node that either of those names. The disk first listens, and refuses a caller without which those nodes
+/// have a leader or a majority of the same cluster. `dialled` has the address at which each name answers.
 ///
-/// Clones of A, B and C run in a lab, and add S, which can reach D. If D's new disk joined S, it would serve the lab's ledger.
-pub(crate) fn may_admit_us(cx: &Context, caller: &Name, status: &PeerStatus) -> bool {
+/// Clones of A, B and C run in a lab, and add S, which can reach D. D gets a new disk while the real members are
+/// down. If it joined S, it would serve the lab's ledger.
+///
+/// A new machine has no record. If its settings name nobody else, or only seats that the caller's cluster has
+/// removed, there may be nobody left whom it could ask. It then believes the caller.
+pub(crate) fn may_admit_us(
+    cx: &Context,
+    dialled: &BTreeMap<Name, String>,
+    (caller, status): (&Name, &PeerStatus),
+) -> bool {
     mutant!(JoinAnyCaller => return true);
-    let named = &cx.config.initial_cluster;
-    let statuses = named.keys().filter_map(|name| cx.occupant(name));
-    let objectors: Vec<&PeerStatus> = statuses
+    let (named, record) = (&cx.config.initial_cluster, cx.config.record.as_ref());
+    mutant!(EmptyDiskIgnoresRecord => if named.len() == 1 && record.is_some() { return false });
+    let is_recorded = |name: &Name| {
+        record.zip(dialled.get(name)).is_some_and(|(record, at)| record.has_member(name, at))
+    };
+    let (sponsors, objectors): (Vec<&PeerStatus>, Vec<_>) = (cx.peers.occupants(cx.now))
+        .filter(|(name, _)| named.contains_key(*name) || is_recorded(name))
+        .map(|(_, theirs)| theirs)
         .filter(|it| it.membership.cluster_id() == status.membership.cluster_id())
-        .filter(|it| !it.membership.has_name(caller))
-        .collect();
+        .partition(|it| dialled.get(caller).is_some_and(|at| it.membership.has_member(caller, at)));
     let voters = objectors.iter().filter(|it| it.membership.is_voter(it.stamp.disk)).count();
     let may_serve = |it: &&PeerStatus| it.has_leader || voters >= it.membership.majority();
-    named.contains_key(caller)
-        || (cx.now >= cx.config.listen_ticks && !objectors.iter().any(may_serve))
+    let is_unopposed = cx.now >= cx.config.listen_ticks && !objectors.iter().any(may_serve);
+    mutant!(JoinUnopposedCaller => if is_unopposed { return true });
+    let mut others = named.iter().filter(|(name, _)| **name != cx.config.name);
+    let knows_nobody =
+        record.is_none() && others.all(|(name, at)| status.membership.has_removed(name, at));
+    let is_known = is_recorded(caller) || !sponsors.is_empty() || knows_nobody;
+    named.contains_key(caller) || (is_known && is_unopposed)
 }
 
 /// A node takes no membership from a disk that it can expose. Nor does a member take one from a disk
@@ -103,7 +121,7 @@ pub(crate) fn has_listened(cx: &Context) -> bool {
     mutant!(ServeWithoutListening => return true);
     let mut statuses = cx.membership().voters().filter_map(|voter| cx.status_of(voter));
     cx.identity.doubt.is_confirmed()
-        || (cx.now >= cx.config.listen_ticks && sole_voter::awaited(cx).is_empty())
+        || (cx.now >= cx.config.listen_ticks && sole_voter::has_asked_everybody(cx))
         || statuses.any(|status| status.is_confirmed && status.has_leader)
 }
 
@@ -314,6 +332,22 @@ mod tests {
         assert!(cx.log().holds(at(1, 9)) && is_hearsay(&cx, &theirs));
         cx.identity.pending.push(theirs.membership.clone());
         assert!(!is_hearsay(&cx, &theirs));
+    }
+
+    #[test]
+    fn only_a_new_machine_believes_a_caller_that_has_removed_everybody_in_its_settings() {
+        let mut cx = crate::testing::blank_context(3);
+        cx.now = cx.config.listen_ticks;
+        let mut theirs = status(&context(Mode::Strict, 5), 4);
+        let mut is_admitted = |cx: &Context, removed: &[u64]| {
+            let seat = |node: &u64| (name(*node), format!("n{node}:1"));
+            theirs.membership.former_seats = removed.iter().map(seat).collect();
+            may_admit_us(cx, &theirs.membership.addresses().collect(), (&name(4), &theirs))
+        };
+        assert!(!is_admitted(&cx, &[1]) && is_admitted(&cx, &[1, 2]));
+        let recorded = context(Mode::Strict, 3);
+        cx.config.record = crate::MachineRecord::of(recorded.membership(), &name(0));
+        assert!(!is_admitted(&cx, &[1, 2]));
     }
 
     #[test]

@@ -11,6 +11,7 @@
 //! | `lost_time` | Whether this machine was restored with its memory |
 //! | `membership` | Who the members are |
 //! | `progress` | How far along a node is |
+//! | `record` | What the machine remembers outside the disk |
 //! | `seed` | What a recovery hands to a new cluster |
 
 pub(crate) mod doubt;
@@ -22,4 +23,5 @@ pub(crate) mod loss;
 pub(crate) mod lost_time;
 pub(crate) mod membership;
 pub(crate) mod progress;
+pub(crate) mod record;
 pub(crate) mod seed;

@@ -21,6 +21,8 @@ pub enum Waiting {
         /// Whether that member has a leader.
         has_leader: bool,
     },
+    /// An empty disk that this caller's cluster has admitted. No node that it knows of takes the caller for a member.
+    UnknownCaller(Name),
     /// A seed, from which no cluster has been made yet.
     Seed {
         /// The last revision that it holds.
@@ -77,6 +79,11 @@ pub enum Waiting {
     MayNotBeAlone {
         /// The nodes in its settings or its membership that have yet to agree.
         awaited: Vec<Name>,
+    },
+    /// It is the only voter and has rebooted, but its machine has recorded a later membership.
+    WasNotAlone {
+        /// The other members in that record.
+        members: Vec<Name>,
     },
     /// It has rebooted, and has yet to catch up with the leader.
     Confirming,
@@ -189,6 +196,13 @@ impl fmt::Display for Waiting {
                  admit it. Check that this node's disk is mounted, and see {caller}'s status. If the \
                  voters' disks are all lost for good, {IF_LOST}"
             ),
+            Self::UnknownCaller(caller) => write!(
+                f,
+                "this disk is empty, and {caller} has admitted it, but no member that this machine \
+                 knows of confirms that {caller} belongs to its cluster. It could be a test cluster \
+                 that runs on copies of the disks. Start the real members. If {caller} is one, add it \
+                 to --initial-cluster, and restart this node"
+            ),
             Self::Seed { last, live_caller: None } => write!(
                 f,
                 "this disk is a seed, which holds the ledger up to revision {last} and serves \
@@ -289,6 +303,14 @@ impl fmt::Display for Waiting {
                  no member out of --initial-cluster, and restart this node. If you are sure that this \
                  is its latest disk, you can run `tidemark vouch` instead",
                 awaited.join(", ")
+            ),
+            Self::WasNotAlone { members } => write!(
+                f,
+                "this disk is an old copy: it says that this node is the only voter, but this machine \
+                 has since been in a cluster with {}. Start them, and this node rejoins, or put its \
+                 latest disk back. If they are all lost for good, {IF_LOST}. Only if you mean to give \
+                 up every later write, run `tidemark vouch` instead",
+                members.join(", ")
             ),
             Self::Confirming => f.write_str(
                 "this node has rebooted, and is catching up with the leader before it counts in \

@@ -431,6 +431,7 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
             | Waiting::PossibleLoss
             | Waiting::Unconfirmed { .. }
             | Waiting::MayNotBeAlone { .. }
+            | Waiting::WasNotAlone { .. }
             | Waiting::Orphaned
             | Waiting::NeedsInit { .. },
         ) if cluster.leader().is_none() => true,

@@ -248,6 +248,7 @@ impl World {
             name: name_of(machine),
             initial_cluster: listed.map(|it| (name_of(it), address(it))).collect(),
             host: own.host,
+            record: own.record.clone(),
             client_address: String::new(),
             mode: plan.mode,
             join,

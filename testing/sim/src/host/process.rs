@@ -350,6 +350,9 @@ impl World {
         let jitter = self.rng.u64(..TICK / 10);
         self.schedule(machine, TICK - TICK / 20 + jitter, Work::Tick);
         process.ticks += 1;
+        if let Some(record) = process.core.replica().machine_record() {
+            self.machines[machine].record = Some(record);
+        }
         if !self.machines[machine].io.is_hung(Io::State, self.now()) {
             process.lanes.reading.set_busy(false);
         }

@@ -15,6 +15,7 @@ mod known_issues;
 mod last_write;
 mod leases;
 mod long_calls;
+mod machines;
 mod membership;
 mod moves;
 mod mutants;

@@ -323,6 +323,8 @@ pub fn a_disk_that_was_once_alone_waits_for_the_members_in_its_settings() {
         world.run_for(A_WHILE)?;
         world.isolate(&[0]);
         world.isolate(&[1]);
+        world.switch_off(&[0])?;
+        world.machines[0].record = None;
         world.roll_back_unspared(&[0])?;
         world.run_for(2 * A_WHILE)?;
         let awaited = [1, 2].map(name_of).into();

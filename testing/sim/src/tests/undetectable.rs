@@ -12,7 +12,7 @@ use tidemark_log::{Entry, Index};
 use tidemark_replica::{InitRequest, InitToken};
 
 use super::doubt::lazy;
-use super::recovery::repeat_until_voters;
+use super::machines::grow_from_one;
 use super::restores::restore_leader_and_write;
 use super::scenario::{A_WHILE, heals};
 use crate::agenda::{TICK, Time};
@@ -137,19 +137,17 @@ fn a_witness_halts_although_it_crashed_before_it_had_saved_the_commit() {
     (0..4).try_for_each(|seed| witness_of_writes_returns(1, 0, 2, seed, reboot)).unwrap();
 }
 
-/// Its settings still name nobody else. It sees the same if the cluster has never grown.
+/// Its settings still name nobody else, and its machine's record has gone back too. It sees the same if the cluster has never grown.
 #[test]
 #[should_panic(expected = "has two leaders")]
-fn a_node_that_is_rolled_back_to_when_it_was_alone_waits_for_members_that_it_cannot_hear() {
+fn a_machine_that_is_rolled_back_to_when_it_was_alone_waits_for_members_that_it_cannot_hear() {
     heals(&Plan::plain(Strict, 1), |world| {
         world.write(0, 3)?;
-        world.run_for(A_WHILE)?;
-        world.back_up(&[0])?;
-        for machine in [1, 2] {
-            repeat_until_voters(world, Fault::Add { machine, learner: false }, machine + 1)?;
-        }
-        world.write(0, 3)?;
+        let record = world.machines[0].record.clone();
+        grow_from_one(world)?;
         world.isolate(&[0]);
+        world.switch_off(&[0])?;
+        world.machines[0].record = record;
         world.roll_back_unspared(&[0])?;
         world.run_for(2 * A_WHILE)
     });

@@ -179,8 +179,13 @@ impl Membership {
         let is_there = |address: &str| is_same_address(address, peer_address);
         let is_reused = |it: &Member| *it.name == *name || is_there(&it.peer_address);
         let may_go_elsewhere = self.vacancies.iter().any(|it| !is_there(&it.peer_address));
-        self.former_seats.iter().any(|seat| *seat.0 == *name && is_there(&seat.1))
+        self.has_removed(name, peer_address)
             && (self.members.iter().any(is_reused) || may_go_elsewhere)
+    }
+
+    /// Whether that name's seat at that address was removed.
+    pub(crate) fn has_removed(&self, name: &str, peer_address: &str) -> bool {
+        self.former_seats.iter().any(|it| *it.0 == *name && is_same_address(&it.1, peer_address))
     }
 
     /// Records which of these names, the latest first, are no member's any more.
@@ -243,6 +248,12 @@ impl Membership {
     /// Whether a member has this name.
     pub(crate) fn has_name(&self, name: &str) -> bool {
         self.members.iter().any(|member| *member.name == *name)
+    }
+
+    /// Whether a member has this name and this address.
+    pub(crate) fn has_member(&self, name: &str, peer_address: &str) -> bool {
+        let is_there = |it: &Member| is_same_address(&it.peer_address, peer_address);
+        self.members.iter().any(|member| *member.name == *name && is_there(member))
     }
 
     /// Whether there is a seat for a node with this name and address, whichever disk is in it.

@@ -3,7 +3,7 @@
 use tidemark_mutant::Mutant;
 
 use crate::tests::{
-    doubt, fetch, membership, old_disks, reboots, recovery, rehearsals, staging, upgrades,
+    doubt, fetch, machines, membership, old_disks, reboots, recovery, rehearsals, staging, upgrades,
 };
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
@@ -12,6 +12,10 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ForgetOverruledTestimony => recovery::a_sole_voter_whose_older_copy_was_adopted_reboots_beside_a_removed_member,
         Mutant::ShowUnsavedMembership => membership::an_acknowledged_removal_outlasts_a_power_cut,
         Mutant::JoinAnyCaller => staging::an_empty_disk_joins_no_caller_that_its_own_cluster_does_not_know,
+        Mutant::JoinUnopposedCaller => machines::an_empty_disk_joins_no_test_cluster_while_its_own_is_down,
+        Mutant::EmptyDiskIgnoresRecord => machines::a_founder_with_its_first_settings_rejoins_on_a_new_disk_or_a_new_machine,
+        Mutant::SoleVoterIgnoresRecord | Mutant::RecordUnconfirmed => machines::a_founder_that_boots_first_on_its_first_snapshot_waits_for_the_members_on_record,
+        Mutant::RecordUnsaved => machines::a_power_cut_leaves_no_disk_behind_its_machines_record,
         Mutant::EmptyDiskIgnoresSoleVoter => recovery::a_rebooted_sole_voter_hears_a_removed_node_that_runs_on_an_empty_disk,
         Mutant::NoAckWindow => doubt::voids_cover_every_lost_index_however_slow_the_fsyncs_were,
         Mutant::InitWithMajority => doubt::two_empty_disks_of_three_create_no_second_cluster,
