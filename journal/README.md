@@ -195,6 +195,8 @@ the next number.
 | 381 | [etcd's proxy is known by a header that it omits](decisions/381-the-proxy-omits-a-header.md) | It cannot watch while users are on. |
 | 382 | [A password whose hash was ever stored needs a new salt](decisions/382-old-hashes-admit-nobody.md) | Old files and backups admit nobody. |
 | 330 | [Version 0.1 no longer runs beside this one](decisions/330-version-0-1-no-longer-runs-beside-us.md) | One full stop and a comparison of all rows end six losses and wrong answers. |
+| 410 | [2 TB is tested on a state that is computed when it is read](decisions/410-a-computed-state.md) | Old tables and values are made up over FUSE, and the load keeps the size level. |
+| 411 | [The archive: runs of entries under a chain of manifests](decisions/411-the-archives-design.md) | A design, not yet built. |
 | 290 | [A guest writes only to win](decisions/290-a-guest-writes-only-to-win.md) | Undone: elections published values that their candidates had replaced. |
 | 295 | [A watcher searches the sweep](decisions/295-a-watcher-searches-the-sweep.md) | The log shows whether a large lease had any of a watcher's keys. |
 | 400 | [The steps of `make test` run side by side](decisions/400-the-steps-of-make-test.md) | One queue of tests, a test for each mutant, and a share of the CPU for each cluster. |

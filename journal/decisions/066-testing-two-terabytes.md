@@ -1,5 +1,7 @@
 # 66. 2 TB is tested on real rows over sparse values
 
+Superseded by [decision 410](410-a-computed-state.md).
+
 ## The problem
 
 Tidemark is designed for 2 TB a node, and no state above 10 GB had been run. Our largest disk had 30 GB to spare.

@@ -28,7 +28,7 @@ These states have real rows and files over sparse values of 11 KB. A real 2 TB h
 **The budget has not been shown to hold with old keys and cold caches.** At 40,000 writes/s every request was served and no answer was wrong, but the p99 was 16, 58, and 19 to 55 ms.
 The host stole 17 to 45 s of the cores' time from each of those runs, and the load's sender was late. The best such run, with 118 million rows, had 9 ms, and one with 1.2 million had 2.5 ms.
 
-![Each cost against the size of the state, on a busy host](../../docs/scale.svg)
+![Each cost against the size of the state, on a busy host](sparse-state.svg)
 
 ## A node with 2 TB
 

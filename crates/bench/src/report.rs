@@ -51,6 +51,8 @@ pub struct Report {
     pub events: Vec<Event>,
     /// A point for each 100 ms.
     pub timeline: Vec<Point>,
+    /// The same for each minute. The rates of the last one are too low, unless it is whole.
+    pub minutes: Vec<Point>,
 }
 
 /// What became of one kind of request.

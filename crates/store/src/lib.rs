@@ -18,7 +18,7 @@
 //! | Modules | Their job |
 //! |---|---|
 //! | `store` | The public interface, and which database is live |
-//! | `sparse` | Builds huge states for benchmarks. It is compiled only with the feature `sparse` |
+//! | `computed` | Builds huge states for benchmarks. It is compiled only with the feature `computed` |
 //! | `unreconciled` | Guarding the rows of a state that version 0.1 may have left different from a peer's |
 //! | `transfer` | Copying the state to a peer or a backup, and mending it from the peers |
 //! | `repair` | Looking for corruption, and for rows that differ from a peer's; verifying a stopped state, and rescuing what can be read of it |
@@ -31,6 +31,8 @@
 //! | `varint`, `parallel`, `config`, `error` | Building blocks |
 
 mod blobs;
+#[cfg(feature = "computed")]
+pub mod computed;
 mod config;
 mod database;
 mod error;
@@ -41,8 +43,6 @@ mod parallel;
 mod repair;
 mod rows;
 mod slot;
-#[cfg(feature = "sparse")]
-pub mod sparse;
 mod store;
 #[cfg(test)]
 mod tests;

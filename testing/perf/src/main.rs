@@ -6,13 +6,14 @@
 //! - [`compare`] runs those scenarios on several builds in turn, and says which figures got worse.
 //! - [`logbench`] measures the log alone, beside a bare file and other logs.
 //!
-//! A scenario can run on emulated [`disks`], and on [`postgres`] in place of Tidemark.
+//! A scenario can run on emulated [`disks`], on a [`computed`] state of full size, and on [`postgres`] in place of Tidemark.
 //!
 //! The load generator, the floor and the charts are in `tidemark-bench`, because the `tidemark`
 //! program offers them too.
 
 mod command;
 mod compare;
+mod computed;
 mod disks;
 mod leases;
 mod logbench;

@@ -3,6 +3,7 @@
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use tidemark_harness::cgroup::Cgroup;
 use tidemark_harness::mount::{can_mount, can_run};
 
 #[test]
@@ -137,4 +138,30 @@ fn emulated_disks_go_when_the_scenario_is_killed() {
     scenario.wait().unwrap();
     assert!(had_five);
     assert!(loop_devices_come_to(0));
+}
+
+/// The load checks every answer, and a wrong one fails the scenario.
+#[test]
+fn five_nodes_serve_a_computed_state_through_a_return_and_a_killed_leader() {
+    let cgroup = Cgroup::limiting_memory(None, 1 << 30).map(drop).map_err(|why| format!("{why:#}"));
+    if !can_emulate_disks() || !can_run("a computed state", cgroup) {
+        return;
+    }
+    let dir = tempfile::TempDir::new_in("/dev/shm").unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_tidemark-perf"))
+        .args(["scenario", "steady", "--keys=2e5", "--nodes=5", "--rate=2000", "--seconds=3"])
+        .args(["--faults=return,leader-kill", "--serve=--log-retain 16MiB --segment-size 4MiB"])
+        .current_dir(&dir)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let read = |name| -> serde_json::Value {
+        let path = dir.path().join("out/scenario/steady").join(name);
+        serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+    };
+    let (results, minutes) = (read("results.json"), read("minutes.json"));
+    assert!(results["measurements"][0]["read_back"].as_u64() > Some(1000), "{results}");
+    let old_reads = minutes[1]["old_reads"].as_array().unwrap();
+    assert!(old_reads[0].as_u64() > Some(0), "the tables were read from the mount: {minutes}");
+    assert_eq!(dir.path().join("data").read_dir().unwrap().count(), 0);
 }

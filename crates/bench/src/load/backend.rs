@@ -26,6 +26,8 @@ pub enum Operation {
     },
     /// Sets several keys to their values at once.
     PutMany(Vec<(Bytes, Bytes)>),
+    /// Deletes this key. If it is absent, the answer is that of a read.
+    Delete(Bytes),
     /// Reads this key.
     Get(Bytes),
     /// Reads the first keys of a range, in order.

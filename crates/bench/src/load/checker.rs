@@ -4,6 +4,7 @@
 //! - A write's revision is unique, and above every revision that was shown before it was sent.
 //! - A slot has one holder, and a refused claim names a different holder.
 //! - A value is byte for byte what was written to that key, at the revision that was acknowledged.
+//! - A cold key is found by its delete, and by no request that was sent after that was acknowledged.
 //! - A write that was reported as not applied is never seen.
 //!
 //! The checker's memory is bounded. It knows of each key whether it exists, but it knows the
@@ -34,6 +35,7 @@ pub(super) enum WrongAnswer {
     SlotSoldTwice,
     ClaimRefusedWithoutRival,
     KeyLost,
+    DeletedKeyShown,
     StaleValue,
     DamagedValue,
     RefusedWriteApplied,
@@ -48,8 +50,8 @@ pub(super) struct OnlineChecker {
     /// kept at its own number modulo the length, until another takes its place.
     revisions_given: Vec<AtomicI64>,
     writes_refused: Vec<AtomicU64>,
-    /// Whether the first version of a cold key holds zeroes.
-    pub is_sparse: bool,
+    /// A bit for each cold key whose delete was acknowledged.
+    deleted: Vec<AtomicU64>,
 }
 
 struct ClassRecord {
@@ -70,11 +72,20 @@ struct Row {
 pub(super) struct Known {
     revision: i64,
     key_exists: bool,
+    key_is_deleted: bool,
     key_revision: i64,
 }
 
 fn table<T: Default>(rows: usize) -> Vec<T> {
     std::iter::repeat_with(T::default).take(rows).collect()
+}
+
+fn bit_of(bits: &[AtomicU64], number: u64) -> Option<(&AtomicU64, u64)> {
+    Some((bits.get(number as usize / 64)?, 1 << (number % 64)))
+}
+
+fn bit_table(bits: u64) -> Vec<AtomicU64> {
+    table(bits.min(EXISTENCE_BITS_MAX).div_ceil(64) as usize)
 }
 
 fn require(holds: bool, otherwise: WrongAnswer) -> Result<(), WrongAnswer> {
@@ -86,16 +97,15 @@ impl OnlineChecker {
     pub(super) fn new(keys: Arc<KeySpace>, writes: u64) -> Self {
         let class = |class| {
             let bits = if class == Class::Cold { 0 } else { writes.max(keys.count(class)) };
-            let words = bits.min(EXISTENCE_BITS_MAX).div_ceil(64) as usize;
-            ClassRecord { exists: table(words), newest: table(ROWS) }
+            ClassRecord { exists: bit_table(bits), newest: table(ROWS) }
         };
         Self {
             classes: Class::ALL.map(class),
+            deleted: bit_table(writes.min(keys.deletable_cold_keys())),
             keys,
             revision_shown: AtomicI64::new(1),
             revisions_given: table(ROWS),
             writes_refused: table(ROWS),
-            is_sparse: false,
         }
     }
 
@@ -104,12 +114,17 @@ impl OnlineChecker {
             || self.existence_bit(key).is_some_and(|(word, bit)| word.load(SeqCst) & bit != 0)
     }
 
+    pub(super) fn is_deleted(&self, key: Key) -> bool {
+        self.deletion_bit(key).is_some_and(|(word, bit)| word.load(SeqCst) & bit != 0)
+    }
+
     /// Returns what is known now. Call this before sending a request for `key`.
     pub(super) fn known(&self, key: Key) -> Known {
         let row = *self.row(key).lock();
         Known {
             revision: self.revision_shown.load(SeqCst),
             key_exists: self.exists(key),
+            key_is_deleted: self.is_deleted(key),
             key_revision: if row.number == key.number { row.revision } else { 0 },
         }
     }
@@ -127,13 +142,20 @@ impl OnlineChecker {
         answer: &Answer,
     ) -> Result<(), WrongAnswer> {
         let (key, revision) = (request.key(), answer.header.revision);
-        let must_exist = known.key_exists && !self.keys.may_be_released(key);
+        // Each key has one delete at most, so nothing else can have removed it.
+        let is_delete = matches!(request, Request::Delete(_));
+        let must_exist = known.key_exists && (is_delete || !self.keys.may_be_released(key));
         let Some(found) = &answer.found else {
-            let write = request.write().expect("a read's answer has a list of keys");
-            require(!(must_exist && key.class == Class::Slot), WrongAnswer::SlotSoldTwice)?;
+            assert!(request.is_write(), "a read's answer has a list of keys");
+            let is_sale = key.class == Class::Slot && !is_delete;
+            require(!(must_exist && is_sale), WrongAnswer::SlotSoldTwice)?;
             require(revision > known.revision, WrongAnswer::RevisionWentBack)?;
             let before = self.revisions_given[revision as usize % ROWS].swap(revision, SeqCst);
             require(before != revision, WrongAnswer::RevisionGivenTwice)?;
+            let Some(write) = request.write() else {
+                self.observe_delete(key, revision);
+                return Ok(());
+            };
             let mut written = request.written_keys(&self.keys);
             return written.try_for_each(|key| self.observe(key, revision, write));
         };
@@ -149,6 +171,7 @@ impl OnlineChecker {
         };
         require(asked_for, WrongAnswer::KeysNotAskedFor)?;
         require(own.is_some() || !must_exist, WrongAnswer::KeyLost)?;
+        require(own.is_none() || !known.key_is_deleted, WrongAnswer::DeletedKeyShown)?;
         require(
             own.is_none_or(|own| own.mod_revision >= known.key_revision),
             WrongAnswer::StaleValue,
@@ -164,11 +187,12 @@ impl OnlineChecker {
 
     fn check_pair(&self, pair: &KeyValue, header_revision: i64) -> Result<(), WrongAnswer> {
         let is_cold = || self.keys.parse(&pair.key).is_some_and(|key| key.class == Class::Cold);
-        if self.is_sparse && pair.version == 1 && is_cold() {
+        if self.keys.is_computed() && pair.version == 1 && is_cold() {
             let is_intact = !pair.value.is_empty() && pair.value.iter().all(|byte| *byte == 0);
             return require(is_intact, WrongAnswer::DamagedValue);
         }
-        let write = Write::of(&pair.key, &pair.value).ok_or(WrongAnswer::DamagedValue)?;
+        let write = Write::of(&pair.key, &pair.value, self.keys.is_computed())
+            .ok_or(WrongAnswer::DamagedValue)?;
         require(pair.mod_revision <= header_revision, WrongAnswer::ValueNewerThanHeader)?;
         let refused = self.writes_refused[write.id as usize % ROWS].load(SeqCst) == write.id;
         require(!refused, WrongAnswer::RefusedWriteApplied)?;
@@ -200,13 +224,23 @@ impl OnlineChecker {
         Ok(())
     }
 
+    fn observe_delete(&self, key: Key, revision: i64) {
+        if let Some((word, bit)) = self.deletion_bit(key) {
+            word.fetch_or(bit, SeqCst);
+        }
+        self.revision_shown.fetch_max(revision, SeqCst);
+    }
+
     fn row(&self, key: Key) -> &Mutex<Row> {
         &self.classes[key.class as usize].newest[key.number as usize % ROWS]
     }
 
     fn existence_bit(&self, key: Key) -> Option<(&AtomicU64, u64)> {
-        let word = self.classes[key.class as usize].exists.get(key.number as usize / 64)?;
-        Some((word, 1 << (key.number % 64)))
+        bit_of(&self.classes[key.class as usize].exists, key.number)
+    }
+
+    fn deletion_bit(&self, key: Key) -> Option<(&AtomicU64, u64)> {
+        bit_of(&self.deleted, key.number).filter(|_| key.class == Class::Cold)
     }
 }
 

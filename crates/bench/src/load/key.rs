@@ -3,9 +3,13 @@
 //! The hash comes first, because keys that counted upwards would spare the storage engine nearly
 //! all compaction and every cache miss.
 
+mod computed;
+
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
+
+pub use self::computed::ComputedKeys;
 
 /// What a key is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,40 +37,21 @@ pub(super) struct KeySpace {
     /// How many keys of each class are live at once.
     class_keys_max: u64,
     cold_keys: u64,
+    /// If the cold keys are those of a computed state.
+    computed: Option<ComputedKeys>,
+    deletes_drawn: AtomicU64,
     slots_opened: AtomicU64,
     new_keys_drawn: AtomicU64,
 }
 
-/// The cold key with this number, for a program that builds a state without a load.
-#[derive(Clone, Copy, Debug)]
-pub struct ColdKey(pub u64);
-
-impl ColdKey {
-    /// Its name.
-    pub fn name(self) -> Bytes {
-        Key { class: Class::Cold, number: self.0 }.name(COLD_RUN)
-    }
-
-    /// The hash in its name. A key with a lower one has an earlier name.
-    pub fn place(self) -> u32 {
-        Key { class: Class::Cold, number: self.0 }.place(COLD_RUN)
-    }
-}
-
 impl Key {
-    fn name(self, run: u32) -> Bytes {
-        let mut name = Vec::with_capacity(48);
+    fn put_name(self, hash: u32, run: u32, name: &mut Vec<u8>) {
         name.extend_from_slice(b"bench/");
-        put_hex(&mut name, self.place(run).into(), 8);
+        put_hex(name, hash.into(), 8);
         name.extend_from_slice(&[b'/', self.class.letter() as u8]);
-        put_hex(&mut name, self.number, 1);
+        put_hex(name, self.number, 1);
         name.push(b'-');
-        put_hex(&mut name, run.into(), 1);
-        name.into()
-    }
-
-    fn place(self, run: u32) -> u32 {
-        hash(hash(u64::from(run) << 2 | self.class as u64) ^ self.number) as u32
+        put_hex(name, run.into(), 1);
     }
 }
 
@@ -91,11 +76,13 @@ impl Class {
 }
 
 impl KeySpace {
-    pub(super) fn new(keys_max: Option<u64>, cold_keys: u64) -> Self {
+    pub(super) fn new(keys_max: Option<u64>, cold_keys: u64, is_computed: bool) -> Self {
         Self {
             run: fastrand::u32(1..),
             class_keys_max: keys_max.unwrap_or(u64::MAX) / 3,
             cold_keys,
+            computed: is_computed.then(|| ComputedKeys::new(cold_keys)),
+            deletes_drawn: AtomicU64::new(0),
             slots_opened: AtomicU64::new(0),
             new_keys_drawn: AtomicU64::new(0),
         }
@@ -131,13 +118,56 @@ impl KeySpace {
         Some(Key { number: slot.number.checked_sub(self.class_keys_max)?, ..slot })
     }
 
-    /// Whether a claim that deletes this key may have been sent.
+    pub(super) fn is_computed(&self) -> bool {
+        self.computed.is_some()
+    }
+
+    /// The cold keys below this number are there to be deleted, and are never put. In a computed state, their
+    /// names and their values lie evenly among the others.
+    pub(super) fn deletable_cold_keys(&self) -> u64 {
+        if self.is_computed() { self.cold_keys / 2 } else { 0 }
+    }
+
+    /// The cold keys below this number may have been deleted.
+    pub(super) fn deleted_cold_keys(&self) -> u64 {
+        self.deletes_drawn.load(SeqCst).min(self.deletable_cold_keys())
+    }
+
+    /// Draws a key to delete: a cold one while they last, and then the oldest slot.
+    pub(super) fn draw_delete(&self) -> Key {
+        let number = self.deletes_drawn.fetch_add(1, SeqCst);
+        match number.checked_sub(self.deletable_cold_keys()) {
+            Some(number) => Key { class: Class::Slot, number },
+            None => Key { class: Class::Cold, number },
+        }
+    }
+
+    /// Whether a request that deletes this key may have been sent.
     pub(super) fn may_be_released(&self, key: Key) -> bool {
-        key.class == Class::Slot && key.number + self.class_keys_max < self.count(Class::Slot)
+        match key.class {
+            Class::Slot => {
+                key.number + self.class_keys_max < self.count(Class::Slot)
+                    || key.number + self.deletable_cold_keys() < self.deletes_drawn.load(SeqCst)
+            }
+            Class::Cold => key.number < self.deleted_cold_keys(),
+            Class::New | Class::Hot => false,
+        }
     }
 
     pub(super) fn name(&self, key: Key) -> Bytes {
-        key.name(self.run_of(key.class))
+        let mut name = Vec::with_capacity(48);
+        key.put_name(self.hash_of(key), self.run_of(key.class), &mut name);
+        name.into()
+    }
+
+    fn hash_of(&self, key: Key) -> u32 {
+        match self.computed.filter(|_| key.class == Class::Cold) {
+            Some(computed) => computed.hash_of(key.number as u32),
+            None => {
+                hash(hash(u64::from(self.run_of(key.class)) << 2 | key.class as u64) ^ key.number)
+                    as u32
+            }
+        }
     }
 
     /// The key with this name, unless it is another run's.
@@ -152,7 +182,7 @@ impl KeySpace {
     pub(super) fn scan_end(&self, key: Key, keys: u64) -> Bytes {
         let live = |class| self.count(class).min(self.class_keys_max);
         let all = live(Class::Slot) + live(Class::New) + live(Class::Hot) + self.cold_keys;
-        let end = u64::from(key.place(self.run_of(key.class))) + (keys << 32) / all;
+        let end = u64::from(self.hash_of(key)) + (keys << 32) / all;
         format!("bench/{:08x}0", u32::try_from(end).unwrap_or(u32::MAX)).into()
     }
 

@@ -25,7 +25,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::task::JoinHandle;
 
 pub use self::backend::{Answer, Backend, Call, Operation};
-pub use self::key::ColdKey;
+pub use self::key::ComputedKeys;
 use self::key::{Class, Key};
 pub use self::plan::Plan;
 use self::request::Request;
@@ -153,7 +153,7 @@ fn preload(pool: &SenderPool, session: &Arc<Session>) -> Result<u64> {
     pool.wait(writers)?.into_iter().sum()
 }
 
-/// Reads a sample of the keys that should exist, and returns how many it read.
+/// Reads a sample of the keys that should exist or be gone, and returns how many it read.
 fn read_back(pool: &SenderPool, session: &Arc<Session>) -> Result<u64> {
     if session.plan.read_back == 0 {
         return Ok(0);
@@ -164,8 +164,10 @@ fn read_back(pool: &SenderPool, session: &Arc<Session>) -> Result<u64> {
         (0..count).step_by(step as usize).map(move |number| Key { class, number })
     });
     let known = Arc::clone(session);
-    let live =
-        sample.filter(move |key| known.checker.exists(*key) && !known.keys.may_be_released(*key));
+    let live = sample.filter(move |&key| {
+        known.checker.is_deleted(key)
+            || (known.checker.exists(key) && !known.keys.may_be_released(key))
+    });
     let live = Arc::new(Mutex::new(live));
     let readers = pool.spawn(|_, balancer| {
         Arc::clone(session).complete(balancer, Arc::clone(&live), Request::Get)

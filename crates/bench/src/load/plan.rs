@@ -8,7 +8,7 @@ use clap::{Parser, value_parser};
 use serde::Serialize;
 use tidemark_etcd::{CallError, Login, Tls};
 
-use super::Traffic;
+use super::{ComputedKeys, Traffic};
 use crate::lean::Client;
 use crate::senders::SenderPool;
 
@@ -99,6 +99,11 @@ impl Plan {
         }
         ensure!(self.connections > 0, "--connections must be at least 1");
         ensure!(self.preload <= cold_keys, "--preload needs --cold-keys of at least as many");
+        let keys_max = ComputedKeys::COUNT_MAX;
+        ensure!(
+            !self.traffic.computed || cold_keys <= keys_max,
+            "a computed state has at most {keys_max} keys"
+        );
         Ok(())
     }
 

@@ -21,6 +21,7 @@ pub(super) enum Request {
     Put(Key, Write),
     /// One transaction that puts so many new keys, from this one on.
     PutMany(Key, u8, Write),
+    Delete(Key),
     Get(Key),
     /// Read a few keys from this one on.
     Scan(Key),
@@ -31,6 +32,7 @@ impl Request {
         let (Self::Claim(key, _)
         | Self::Put(key, _)
         | Self::PutMany(key, ..)
+        | Self::Delete(key)
         | Self::Get(key)
         | Self::Scan(key)) = self;
         key
@@ -39,8 +41,12 @@ impl Request {
     pub(super) fn write(self) -> Option<Write> {
         match self {
             Self::Claim(_, write) | Self::Put(_, write) | Self::PutMany(.., write) => Some(write),
-            Self::Get(_) | Self::Scan(_) => None,
+            Self::Delete(_) | Self::Get(_) | Self::Scan(_) => None,
         }
+    }
+
+    pub(super) fn is_write(self) -> bool {
+        !matches!(self, Self::Get(_) | Self::Scan(_))
     }
 
     /// The keys that it sets if it writes.
@@ -61,6 +67,7 @@ impl Request {
                 let names = self.written_keys(keys).map(|key| keys.name(key));
                 Operation::PutMany(names.map(|key| (key.clone(), write.value(&key))).collect())
             }
+            Self::Delete(_) => Operation::Delete(key),
             Self::Get(_) => Operation::Get(key),
             Self::Scan(first) => {
                 let end = keys.scan_end(first, SCAN_KEYS as u64);
@@ -80,6 +87,7 @@ impl Request {
                 let txn = pb::TxnRequest { success: puts.collect(), ..Default::default() };
                 (method::TXN, grpc::encode(&txn))
             }
+            Operation::Delete(key) => (method::DELETE_RANGE, grpc::encode(&delete(key))),
             Operation::Get(key) => (method::RANGE, grpc::encode(&get(key))),
             Operation::Scan { keys, limit } => {
                 let range = pb::RangeRequest { range_end: keys.end, limit, ..get(keys.start) };
@@ -101,6 +109,10 @@ impl Request {
                 (answer.header, (!answer.succeeded).then_some(holder))
             }
             Self::Put(..) => (decode::<pb::PutResponse>(answer)?.header, None),
+            Self::Delete(_) => {
+                let answer: pb::DeleteRangeResponse = decode(answer)?;
+                (answer.header, (answer.deleted == 0).then(Vec::new))
+            }
             Self::Get(_) | Self::Scan(_) => {
                 let answer: pb::RangeResponse = decode(answer)?;
                 (answer.header, Some(answer.kvs))
@@ -114,7 +126,8 @@ impl fmt::Display for Answer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "revision {} in term {}", self.header.revision, self.header.raft_term)?;
         self.found.iter().flatten().try_for_each(|pair| {
-            let write = Write::of(&pair.key, &pair.value);
+            let of = |is_thin| Write::of(&pair.key, &pair.value, is_thin);
+            let write = of(false).or_else(|| of(true));
             write!(f, ", {:?} at {} holding {write:?}", pair.key, pair.mod_revision)
         })
     }
@@ -126,6 +139,10 @@ fn get(key: Bytes) -> pb::RangeRequest {
 
 fn put(key: Bytes, value: Bytes) -> pb::PutRequest {
     pb::PutRequest { key, value, ..Default::default() }
+}
+
+fn delete(key: Bytes) -> pb::DeleteRangeRequest {
+    pb::DeleteRangeRequest { key, ..Default::default() }
 }
 
 fn op(request: request_op::Request) -> pb::RequestOp {
@@ -140,7 +157,6 @@ fn claim(slot: Bytes, value: Bytes, released: Option<Bytes>) -> pb::TxnRequest {
         ..Default::default()
     };
     let mut success = vec![op(RequestPut(put(slot.clone(), value)))];
-    let release = released.map(|key| pb::DeleteRangeRequest { key, ..Default::default() });
-    success.extend(release.map(|release| op(RequestDeleteRange(release))));
+    success.extend(released.map(|key| op(RequestDeleteRange(delete(key)))));
     pb::TxnRequest { compare: vec![is_free], success, failure: vec![op(RequestRange(get(slot)))] }
 }

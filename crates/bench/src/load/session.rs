@@ -48,13 +48,12 @@ pub(super) struct Session {
 
 impl Session {
     pub(super) fn new(plan: Plan, threads: usize, backend: Option<Arc<dyn Backend>>) -> Self {
-        let keys = Arc::new(KeySpace::new(plan.traffic.keys, plan.traffic.cold_keys));
+        let traffic = &plan.traffic;
+        let keys = Arc::new(KeySpace::new(traffic.keys, traffic.cold_keys, traffic.computed));
         let writes = plan.rate.saturating_mul(plan.warm_up + plan.seconds);
         let writes = writes.saturating_mul(plan.traffic.txn_keys.into());
-        let mut checker = OnlineChecker::new(Arc::clone(&keys), writes);
-        checker.is_sparse = plan.traffic.sparse;
         Self {
-            checker,
+            checker: OnlineChecker::new(Arc::clone(&keys), writes),
             backend,
             plan,
             keys,
@@ -106,7 +105,7 @@ impl Session {
                             Err(CallError::NotSent("too many requests are unanswered".into()))
                         }
                     };
-                    let (is_write, ended) = (request.write().is_some(), Instant::now());
+                    let (is_write, ended) = (request.is_write(), Instant::now());
                     let outcome = Outcome { is_write, due, sent, ended, term };
                     session.outcomes[thread].lock().push(outcome);
                 });

@@ -33,6 +33,7 @@ pub(super) struct Stats {
     lateness: Latencies,
     points: Windows,
     seconds: Windows,
+    minutes: Windows,
     last_acknowledged: Instant,
     longest_gap: Duration,
     terms: BTreeSet<u64>,
@@ -76,6 +77,7 @@ impl Stats {
             lateness: Latencies::default(),
             points: windows(POINT_WIDTH),
             seconds: windows(Duration::from_secs(1)),
+            minutes: windows(Duration::from_mins(1)),
             last_acknowledged: start,
             longest_gap: Duration::ZERO,
             terms: BTreeSet::new(),
@@ -100,6 +102,7 @@ impl Stats {
         }
         self.points.close_before(complete_before);
         self.seconds.close_before(complete_before);
+        self.minutes.close_before(complete_before);
     }
 
     fn add_one(&mut self, Outcome { is_write, due, sent, ended, term }: Outcome) {
@@ -108,7 +111,7 @@ impl Stats {
         let latency = if term.is_ok() { taken } else { taken.max(self.timeout) };
         counts.all.record(latency);
         self.lateness.record(sent - due);
-        for windows in [&mut self.points, &mut self.seconds] {
+        for windows in [&mut self.points, &mut self.seconds, &mut self.minutes] {
             let window = windows.at(due - self.start);
             if is_write { &mut window.writes } else { &mut window.reads }.record(latency);
             window.failed += u64::from(is_write && term.is_err());
@@ -157,6 +160,7 @@ impl Stats {
             terms: self.terms.iter().copied().collect(),
             errors: self.errors.clone(),
             lateness: self.lateness.percentiles(),
+            minutes: self.minutes.finish(length),
             timeline: self.points.finish(length),
             ..Report::default()
         }

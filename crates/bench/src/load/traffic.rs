@@ -68,12 +68,12 @@ pub struct Traffic {
     /// Send the puts of new keys, and half of the reads, to this many preloaded keys instead.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub cold_keys: u64,
-    // Off by default, because zeroes are otherwise a wrong answer. It lets the load check a state
-    // of 2 TB that takes 18 GB of disk. Turn it on only for such a state, as the scenario
-    // `sparse-state` does. See journal/decisions/066-testing-two-terabytes.md.
-    /// The cold keys come from a sparse state, and hold zeroes until they are overwritten.
-    #[arg(long, hide = true)]
-    pub sparse: bool,
+    // Off by default, because zeroes are otherwise a wrong answer. It gains no speed, but lets the load check a
+    // state of 2 TB and keep its size level. Only the scenario `steady` turns it on, once for each state. See
+    // journal/decisions/410-a-computed-state.md.
+    /// The cold keys are those of a computed state, and are deleted as fast as slots are sold. Values are nearly all zeroes.
+    #[arg(long, hide = true, requires = "cold_keys", conflicts_with_all = ["keys", "preload"])]
+    pub computed: bool,
 }
 
 impl Traffic {
@@ -86,6 +86,13 @@ impl Traffic {
     /// The mean rate with bursts, as a multiple of the rate between them.
     pub fn burst_factor(&self) -> f64 {
         1.0 + (self.burst - 1.0) * BURST_SHARE
+    }
+
+    /// The shares of claims and of deletes among the writes. Deletes displace claims and puts of hot keys alike.
+    fn claim_and_delete_shares(&self) -> (f64, f64) {
+        let deletes = if self.computed { CLAIM_SHARE * (1.0 - self.contention) } else { 0.0 };
+        let scale = (1.0 - NEW_KEY_SHARE) / (1.0 - NEW_KEY_SHARE + deletes);
+        (CLAIM_SHARE * scale, deletes * scale)
     }
 
     pub(super) fn requests_per_write(&self) -> f64 {
@@ -120,16 +127,20 @@ impl Generator {
 
     pub(super) fn request(&mut self) -> Request {
         self.behind_big = self.behind_big.saturating_sub(1);
+        let (claims, deletes) = self.traffic.claim_and_delete_shares();
         match self.rng.f64() * self.traffic.requests_per_write() {
-            draw if draw < CLAIM_SHARE => Request::Claim(self.slot(), self.write()),
-            draw if draw < CLAIM_SHARE + NEW_KEY_SHARE => {
-                match (self.cold_key(), self.traffic.txn_keys) {
+            draw if draw < claims => Request::Claim(self.slot(), self.write()),
+            draw if draw < claims + NEW_KEY_SHARE => {
+                match (self.cold_key(self.keys.deletable_cold_keys()), self.traffic.txn_keys) {
                     (Some(key), _) => Request::Put(key, self.write()),
                     (None, 1) => Request::Put(self.keys.draw_new(1), self.write()),
                     (None, count) => {
                         Request::PutMany(self.keys.draw_new(count), count, self.write())
                     }
                 }
+            }
+            draw if draw < claims + NEW_KEY_SHARE + deletes => {
+                Request::Delete(self.keys.draw_delete())
             }
             draw if draw < 1.0 => Request::Put(self.hot_key(), self.write()),
             draw if draw < 1.0 + self.traffic.reads => Request::Get(self.key_to_read()),
@@ -144,7 +155,7 @@ impl Generator {
         } else {
             self.traffic.workload.sizes().draw(&mut self.rng)
         };
-        Write { id: self.rng.u64(1..), value_bytes }
+        Write { id: self.rng.u64(1..), value_bytes, is_thin: self.traffic.computed }
     }
 
     fn slot(&mut self) -> Key {
@@ -157,9 +168,10 @@ impl Generator {
     }
 
     fn key_to_read(&mut self) -> Key {
-        let cold = self.rng.bool().then(|| self.cold_key()).flatten();
+        let cold = self.rng.bool().then(|| self.cold_key(self.keys.deleted_cold_keys())).flatten();
         let recent = match self.rng.u8(..4) {
             0 => self.recent_key(Class::Slot, RECENT_KEYS),
+            1 if self.traffic.computed => self.recently_deleted_key(),
             1 => self.recent_key(Class::New, RECENT_KEYS),
             _ => None,
         };
@@ -171,14 +183,48 @@ impl Generator {
         Some(Key { class, number })
     }
 
-    fn cold_key(&mut self) -> Option<Key> {
+    fn recently_deleted_key(&mut self) -> Option<Key> {
+        let number = self.keys.deleted_cold_keys().checked_sub(self.rng.u64(1..=RECENT_KEYS))?;
+        Some(Key { class: Class::Cold, number })
+    }
+
+    fn cold_key(&mut self, first: u64) -> Option<Key> {
         let count = self.keys.count(Class::Cold);
-        (count > 0).then(|| Key { class: Class::Cold, number: self.rng.u64(..count) })
+        (count > first).then(|| Key { class: Class::Cold, number: self.rng.u64(first..count) })
     }
 
     fn hot_key(&mut self) -> Key {
         let draw = self.rng.f64() * self.hot_weights.last().expect("there are hot keys");
         let rank = self.hot_weights.partition_point(|weight| *weight < draw);
         Key { class: Class::Hot, number: rank as u64 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Plan;
+
+    #[test]
+    fn the_load_of_a_computed_state_deletes_as_many_keys_as_it_adds() {
+        const WRITES: u64 = 200_000;
+        let traffic = Plan::from_flags("--cold-keys 40000 --computed --reads 0").unwrap().traffic;
+        let keys = Arc::new(KeySpace::new(None, traffic.cold_keys, true));
+        let mut generator = Generator::new(traffic, Arc::clone(&keys));
+        generator.rng.seed(1);
+        let (mut deletes, mut old_puts) = (0_u64, 0_u64);
+        for _ in 0..WRITES {
+            match generator.request() {
+                Request::Delete(_) => deletes += 1,
+                Request::Put(key @ Key { class: Class::Cold, .. }, _) => {
+                    assert!(!keys.may_be_released(key));
+                    old_puts += 1;
+                }
+                _ => {}
+            }
+        }
+        assert!(deletes > keys.deletable_cold_keys(), "slots are deleted too");
+        assert!(deletes.abs_diff(keys.count(Class::Slot)) < WRITES / 100);
+        assert!(old_puts.abs_diff(WRITES * 3 / 10) < WRITES / 100);
     }
 }

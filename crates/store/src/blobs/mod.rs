@@ -33,6 +33,8 @@ mod candidate;
 mod catalog;
 mod census;
 mod collect;
+#[cfg(feature = "computed")]
+pub(crate) mod computed;
 mod context;
 mod convert;
 mod damage;
@@ -56,8 +58,6 @@ mod retained;
 mod salvage;
 mod search;
 mod segment;
-#[cfg(feature = "sparse")]
-pub(crate) mod sparse;
 mod store;
 mod survey;
 mod tally;

@@ -1,12 +1,15 @@
 //! The process behind one emulated disk. It serves one file over FUSE, and answers each read and
 //! write after a fixed delay, however many are in flight.
+//!
+//! For a [computed state](crate::computed) it also serves the old files, whose reads share the disk's bandwidth.
 
 use std::ffi::CString;
 use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -20,11 +23,20 @@ use nix::sched::{CloneFlags, unshare};
 use parking_lot::Mutex;
 use rustix::mount::{MountFlags, mount};
 
-use super::image::Image;
+use super::image::{Contents, Image};
+use super::packed_image::PackedImage;
+use crate::computed::files::OldFiles;
 
 /// The line that the process prints once its file can be used.
 pub(super) const READY: &str = "ready";
 const DISK_BYTES: u64 = 64 << 30;
+/// About what a disk of 4 TB has free beside a state of 2 TB.
+const LARGE_DISK_BYTES: u64 = 1 << 40;
+/// The old files are not behind a loop device. This makes a read of them take the 80 us of a quick SSD.
+const OLD_READ_TIME: Duration = Duration::from_micros(50);
+const OLD_READS_AT_ONCE: usize = 32;
+const FILE_MODE: &str = "100000";
+const DIRECTORY_MODE: &str = "40000";
 const IN_FLIGHT_MAX: u16 = 1024;
 /// A sleeping thread wakes about this late, so the end of each delay is spent spinning.
 const SPIN_TIME: Duration = Duration::from_micros(60);
@@ -39,61 +51,99 @@ pub struct Args {
     /// Reads and writes share the bandwidth.
     #[arg(long)]
     half_duplex: bool,
+    /// The folder of a generated state. The disk is then larger, and compresses what it holds.
+    #[arg(long, requires = "old_files")]
+    computed: Option<PathBuf>,
+    /// Where to mount that state's old files.
+    #[arg(long, requires = "computed")]
+    old_files: Option<PathBuf>,
 }
 
 /// Serves the disk until the process is killed.
 pub fn run(args: &Args) -> Result<()> {
-    let fuse = File::options().read(true).write(true).open("/dev/fuse").context("no FUSE")?;
-    let options = format!("fd={},rootmode=100000,user_id=0,group_id=0", fuse.as_raw_fd());
-    mount("tidemark-perf", &args.file, "fuse", MountFlags::empty(), &*CString::new(options)?)?;
+    let fuse = mount_fuse(&args.file, FILE_MODE)?;
+    let old_fuse =
+        args.old_files.as_deref().map(|dir| mount_fuse(dir, DIRECTORY_MODE)).transpose()?;
     // The last process to leave a namespace unmounts its file systems, and waits for their last
     // writes. If that were this process, it would wait for itself for ever. So it leaves now.
     unshare(CloneFlags::CLONE_NEWNS)?;
 
-    let delay = Duration::from_micros(args.delay_microseconds);
-    let line = || DelayLine::start(delay, args.bytes_per_second);
-    let image = Image::new(DISK_BYTES).into();
+    let (image, bytes): (Box<dyn Contents>, _) = match args.computed {
+        Some(_) => (Box::new(PackedImage::new(LARGE_DISK_BYTES)), LARGE_DISK_BYTES),
+        None => (Box::new(Image::new(DISK_BYTES)), DISK_BYTES),
+    };
     // A real disk does not wait for a core. The threads that start from here on inherit this.
     tidemark_task::prefer_short_time_slices();
+    // By default Linux may fire a timer 50 us late, in order to save wake-ups.
+    let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
+    let line =
+        || DelayLine::start(Duration::from_micros(args.delay_microseconds), args.bytes_per_second);
     let writes = line();
     let reads = if args.half_duplex { writes.clone() } else { line() };
-    let device = Device { image, reads, writes };
+    if let Some((state, fuse)) = args.computed.as_deref().zip(old_fuse) {
+        let way = Arc::clone(&reads.way);
+        let files =
+            OldFiles::open(state, move |arrived, bytes| way.due(arrived, bytes) + OLD_READ_TIME)?;
+        let mut config = Config::default();
+        config.n_threads = Some(OLD_READS_AT_ONCE);
+        config.clone_fd = true;
+        let session = Session::from_fd(files, fuse.into(), SessionACL::All, config)?;
+        std::thread::spawn(move || session.run());
+    }
+    let device = Device { image: image.into(), bytes, reads, writes };
     let session = Session::from_fd(device, fuse.into(), SessionACL::All, Config::default())?;
     println!("{READY}");
     Ok(session.run()?)
 }
 
+fn mount_fuse(path: &Path, mode: &str) -> Result<File> {
+    let fuse = File::options().read(true).write(true).open("/dev/fuse").context("no FUSE")?;
+    let options = format!("fd={},rootmode={mode},user_id=0,group_id=0", fuse.as_raw_fd());
+    mount("tidemark-perf", path, "fuse", MountFlags::NOATIME, &*CString::new(options)?)?;
+    Ok(fuse)
+}
+
 /// One direction of the way to a disk. Requests take turns at its bandwidth, and then all wait out
 /// the delay side by side.
-#[derive(Clone)]
-struct DelayLine(Sender<Pending>);
+struct Way {
+    delay: Duration,
+    bytes_per_second: NonZeroU64,
+    busy_until: Mutex<Instant>,
+}
 
-struct Pending {
-    arrived: Instant,
-    bytes: u32,
-    answer: Box<dyn FnOnce() + Send>,
+impl Way {
+    /// Gives a request its turn, and returns when it is done.
+    fn due(&self, arrived: Instant, bytes: u32) -> Instant {
+        let transfer_ns = u64::from(bytes) * 1_000_000_000 / self.bytes_per_second;
+        let mut busy_until = self.busy_until.lock();
+        *busy_until = busy_until.max(arrived) + Duration::from_nanos(transfer_ns);
+        *busy_until + self.delay
+    }
+}
+
+/// Answers the requests on a [`Way`] when they are due, in order.
+#[derive(Clone)]
+struct DelayLine {
+    way: Arc<Way>,
+    pending: Sender<(Instant, Box<dyn FnOnce() + Send>)>,
 }
 
 impl DelayLine {
     fn start(delay: Duration, bytes_per_second: NonZeroU64) -> Self {
-        let (line, requests) = channel();
-        let mut busy_until = Instant::now();
+        let (pending, requests) = channel::<(_, Box<dyn FnOnce() + Send>)>();
         std::thread::spawn(move || {
-            // By default Linux may fire a timer 50 us late, in order to save wake-ups.
-            let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(1));
-            for Pending { arrived, bytes, answer } in requests {
-                let transfer_ns = u64::from(bytes) * 1_000_000_000 / bytes_per_second;
-                busy_until = busy_until.max(arrived) + Duration::from_nanos(transfer_ns);
-                wait_until(busy_until + delay);
+            for (due, answer) in requests {
+                wait_until(due);
                 answer();
             }
         });
-        Self(line)
+        let way = Way { delay, bytes_per_second, busy_until: Instant::now().into() };
+        Self { way: Arc::new(way), pending }
     }
 
     fn hold(&self, arrived: Instant, bytes: u32, answer: impl FnOnce() + Send + 'static) {
-        let pending = Pending { arrived, bytes, answer: Box::new(answer) };
-        self.0.send(pending).expect("the thread lives as long as the line");
+        let request = (self.way.due(arrived, bytes), Box::new(answer) as _);
+        self.pending.send(request).expect("the thread lives as long as the line");
     }
 }
 
@@ -105,7 +155,8 @@ fn wait_until(due: Instant) {
 }
 
 struct Device {
-    image: Mutex<Image>,
+    image: Mutex<Box<dyn Contents>>,
+    bytes: u64,
     reads: DelayLine,
     writes: DelayLine,
 }
@@ -120,7 +171,7 @@ impl Filesystem for Device {
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let attributes = FileAttr {
             ino,
-            size: DISK_BYTES,
+            size: self.bytes,
             blocks: 0,
             atime: UNIX_EPOCH,
             mtime: UNIX_EPOCH,
@@ -154,8 +205,8 @@ impl Filesystem for Device {
         reply: ReplyData,
     ) {
         let arrived = Instant::now();
-        let len = DISK_BYTES.saturating_sub(offset).min(size.into());
-        let bytes = self.image.lock().read(offset.min(DISK_BYTES), len as usize);
+        let len = self.bytes.saturating_sub(offset).min(size.into());
+        let bytes = self.image.lock().read(offset.min(self.bytes), len as usize);
         self.reads.hold(arrived, size, move || reply.data(&bytes));
     }
 

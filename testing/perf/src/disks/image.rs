@@ -13,6 +13,16 @@ const EXTENTS_PER_BATCH: usize = 32;
 
 type Extent = Box<[u8]>;
 
+/// The bytes of a disk.
+pub(super) trait Contents: Send {
+    fn read(&self, offset: u64, len: usize) -> Vec<u8>;
+
+    fn write(&mut self, offset: u64, bytes: &[u8]);
+
+    /// Makes a range read as zeroes, and frees what then holds nothing else.
+    fn discard(&mut self, offset: u64, len: usize);
+}
+
 pub(super) struct Image {
     /// An absent extent reads as zeroes.
     extents: Vec<Option<Extent>>,
@@ -36,10 +46,12 @@ impl Image {
         let extents = (0..bytes).step_by(EXTENT_BYTES).map(|_| None).collect();
         Self { extents, discarded: Vec::new(), fresh }
     }
+}
 
-    pub(super) fn read(&self, offset: u64, len: usize) -> Vec<u8> {
+impl Contents for Image {
+    fn read(&self, offset: u64, len: usize) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(len);
-        for (number, part) in parts(offset, len) {
+        for (number, part) in parts(offset, len, EXTENT_BYTES) {
             match &self.extents[number] {
                 Some(extent) => bytes.extend_from_slice(&extent[part]),
                 None => bytes.resize(bytes.len() + part.len(), 0),
@@ -48,8 +60,8 @@ impl Image {
         bytes
     }
 
-    pub(super) fn write(&mut self, offset: u64, mut bytes: &[u8]) {
-        for (number, part) in parts(offset, bytes.len()) {
+    fn write(&mut self, offset: u64, mut bytes: &[u8]) {
+        for (number, part) in parts(offset, bytes.len(), EXTENT_BYTES) {
             let extent = self.extents[number].get_or_insert_with(|| {
                 let fresh = || self.fresh.next().expect("the supply does not end");
                 let mut extent = self.discarded.pop().unwrap_or_else(fresh);
@@ -63,9 +75,8 @@ impl Image {
         }
     }
 
-    /// Makes a range read as zeroes, and frees the extents that then hold nothing else.
-    pub(super) fn discard(&mut self, offset: u64, len: usize) {
-        for (number, part) in parts(offset, len) {
+    fn discard(&mut self, offset: u64, len: usize) {
+        for (number, part) in parts(offset, len, EXTENT_BYTES) {
             let is_emptied = |extent: &mut Extent| {
                 if part.len() == EXTENT_BYTES {
                     return true;
@@ -78,24 +89,32 @@ impl Image {
     }
 }
 
-/// Cuts a range of the disk into the number of each extent that it touches, and the part of it.
-fn parts(offset: u64, len: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
+/// Cuts a range of the disk into the number of each `unit` that it touches, and the part of it.
+pub(super) fn parts(
+    offset: u64,
+    len: usize,
+    unit: usize,
+) -> impl Iterator<Item = (usize, Range<usize>)> {
     let (start, end) = (offset as usize, offset as usize + len);
-    (start / EXTENT_BYTES..end.div_ceil(EXTENT_BYTES)).map(move |number| {
-        let base = number * EXTENT_BYTES;
-        (number, start.saturating_sub(base)..(end - base).min(EXTENT_BYTES))
+    (start / unit..end.div_ceil(unit)).map(move |number| {
+        let base = number * unit;
+        (number, start.saturating_sub(base)..(end - base).min(unit))
     })
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    const BYTES: usize = 8 * EXTENT_BYTES;
+    pub const BYTES: usize = 8 * EXTENT_BYTES;
 
     #[test]
     fn it_reads_like_a_plain_array() {
-        let (mut image, mut plain) = (Image::new(BYTES as u64), vec![0; BYTES]);
+        assert_reads_like_a_plain_array(Image::new(BYTES as u64));
+    }
+
+    pub fn assert_reads_like_a_plain_array(mut image: impl Contents) {
+        let mut plain = vec![0; BYTES];
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..1000 {
             let start = rng.usize(..BYTES);

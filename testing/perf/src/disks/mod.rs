@@ -9,6 +9,7 @@
 
 pub mod device;
 mod image;
+mod packed_image;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -86,16 +87,18 @@ impl DiskSettings {
         Ok(())
     }
 
-    /// Makes these directories, and mounts an empty disk on each.
-    pub fn mount(self, dirs: &[PathBuf]) -> Result<Disks> {
+    /// Makes these directories, and mounts an empty disk on each. An emulated one also serves the [old files](old_files_of) of
+    /// the `computed` state.
+    pub fn mount(self, dirs: &[PathBuf], computed: Option<&Path>) -> Result<Disks> {
         dirs.iter().try_for_each(fs::create_dir_all)?;
         let mut disks = Disks::default();
         if let Some(delay) = self.kind.delay() {
             // All devices start before any ext4 is mounted, so that none holds a copy of one.
             for dir in dirs {
-                disks.start_device(dir, delay, self)?;
+                disks.start_device(dir, delay, self, computed)?;
             }
-            dirs.iter().try_for_each(|dir| disks.mount_ext4(dir))?;
+            let inodes = if computed.is_some() { 600_000 } else { 50_000 };
+            dirs.iter().try_for_each(|dir| disks.mount_ext4(dir, inodes))?;
             disks.direct_write = Some(time_direct_write(&dirs[0])?);
         } else if self.kind == DiskKind::Memory {
             for dir in dirs {
@@ -117,7 +120,13 @@ pub struct Disks {
 }
 
 impl Disks {
-    fn start_device(&mut self, dir: &Path, delay: Duration, settings: DiskSettings) -> Result<()> {
+    fn start_device(
+        &mut self,
+        dir: &Path,
+        delay: Duration,
+        settings: DiskSettings,
+        computed: Option<&Path>,
+    ) -> Result<()> {
         let bandwidth = settings.bandwidth.unwrap_or(DEFAULT_BANDWIDTH);
         let file = device_file(dir);
         File::create(&file)?;
@@ -125,6 +134,12 @@ impl Disks {
         command.arg("device").arg(&file);
         command.args([delay.as_micros().to_string(), bandwidth.as_u64().to_string()]);
         command.args(settings.is_half_duplex.then_some("--half-duplex"));
+        if let Some(state) = computed {
+            let old_files = old_files_of(dir);
+            fs::create_dir(&old_files)?;
+            command.arg("--computed").arg(state).arg("--old-files").arg(&old_files);
+            self.mounts.push(old_files);
+        }
         let (process, output) = Process::spawn_piped(command)?;
         self.devices.push(process);
         self.mounts.push(file);
@@ -133,10 +148,12 @@ impl Disks {
         Ok(())
     }
 
-    fn mount_ext4(&mut self, dir: &Path) -> Result<()> {
+    fn mount_ext4(&mut self, dir: &Path, inodes: u32) -> Result<()> {
         let file = device_file(dir);
         // The inode tables are written now, and not in the background of a measurement.
-        let format = "-qF -J size=64 -N 50000 -E lazy_itable_init=0,lazy_journal_init=1";
+        let format = format!(
+            "-qF -J size=64 -N {inodes} -E lazy_itable_init=0,lazy_journal_init=1,nodiscard"
+        );
         output_of(Command::new("mkfs.ext4").args(format.split(' ')).arg(&file))?;
         // A disk without a volatile cache is sent no flushes, and `nobarrier` has the same effect.
         output_of(
@@ -155,6 +172,11 @@ impl Drop for Disks {
             let _ = unmount(path, UnmountFlags::DETACH);
         }
     }
+}
+
+/// Where the old files of a computed state are, for the disk at `dir`.
+pub fn old_files_of(dir: &Path) -> PathBuf {
+    dir.with_extension("old")
 }
 
 fn device_file(dir: &Path) -> PathBuf {

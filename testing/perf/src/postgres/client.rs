@@ -96,9 +96,9 @@ impl Backend for BatchingClient {
                 Box::pin(self.write(key, value, true, released))
             }
             Operation::Put { key, value } => Box::pin(self.write(key, value, false, None)),
-            Operation::PutMany(_) => {
-                Box::pin(async { Err(CallError::NotSent("this client lacks --txn-keys".into())) })
-            }
+            Operation::PutMany(_) | Operation::Delete(_) => Box::pin(async {
+                Err(CallError::NotSent("this client lacks --txn-keys and deletes".into()))
+            }),
             Operation::Get(key) => Box::pin(async move {
                 let Reader { client, get, .. } = self.any_reader();
                 Ok(read_answer(&client.query(get, &[&&*key]).await.map_err(no_answer)?))

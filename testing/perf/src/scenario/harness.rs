@@ -32,6 +32,8 @@ pub(super) struct Harness {
     pub rate: u64,
     /// Whether the next clusters get an emulated network even if no flag asks for one.
     pub needs_network: bool,
+    /// The generated state whose old files the next disks serve.
+    pub computed_state: Option<PathBuf>,
     name: &'static str,
     binary: PathBuf,
     /// The disks of the last cluster. They are unmounted before `dir` is removed.
@@ -51,6 +53,7 @@ impl Harness {
             workload: Workload::Harbor,
             rate: args.rate.unwrap_or(40_000),
             needs_network: false,
+            computed_state: None,
             name,
             binary: args.binary.clone().unwrap_or_else(|| System::Tidemark.binary()),
             disks: None,
@@ -142,7 +145,8 @@ impl Harness {
         rustix::fs::syncfs(fs::File::open(self.dir.path())?)?;
         let dirs: Vec<_> =
             (0..nodes).map(|node| self.cluster_dir().join(node_name(node))).collect();
-        if let Some(time) = self.disks.insert(self.args.disks.mount(&dirs)?).direct_write {
+        let disks = self.args.disks.mount(&dirs, self.computed_state.as_deref())?;
+        if let Some(time) = self.disks.insert(disks).direct_write {
             println!("  disks    a direct write of 32 KiB takes {} us", time.as_micros());
             self.results.direct_write_ms = Some(time.as_secs_f64() * 1000.0);
         }

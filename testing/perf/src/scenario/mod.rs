@@ -2,34 +2,30 @@
 //!
 //! A scenario is a short script that drives a [`Harness`]. The scripts are grouped by what happens:
 //!
-//! - In [`steady`], only the traffic changes.
+//! - In [`traffic`], only the traffic changes.
 //! - In [`hostile`], one client sends expensive requests.
 //! - In [`loss`], nodes fail and return.
 //! - In [`upkeep`], nodes are restarted or replaced, and clients should not notice.
 //! - In [`background`], the disks have heavy work beside the log.
 //! - In [`slow`], one node becomes slow without failing.
 //! - In [`scale`], the log or the state is large.
-//! - In [`sparse`], the state is larger than the disk.
+//! - In [`full_size`], the state has 2 TB.
 //!
 //! Each scenario leaves `results.json`, a plot for each measurement and the nodes' logs in a
 //! directory of its own under `--out`.
 
-mod applying;
 mod background;
-mod costs;
-mod counting;
-mod generator;
+mod full_size;
 mod harness;
 mod hostile;
 mod loss;
+mod minutes;
 mod nodes;
-mod probe;
 mod results;
 mod retention;
 mod scale;
 mod slow;
-mod sparse;
-mod steady;
+mod traffic;
 mod transfer;
 mod upkeep;
 mod usage;
@@ -38,13 +34,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use clap::builder::PossibleValue;
+use clap::builder::{PossibleValue, RangedU64ValueParser};
 use tidemark_cluster::network::NetworkSettings;
 
 use self::harness::Harness;
 pub(crate) use self::loss::FOR_EACH_SECOND_AWAY;
 pub use self::usage::ensure_room;
-use crate::disks::DiskSettings;
+use crate::disks::{DiskKind, DiskSettings};
 
 /// A scenario's name, its script, and a description for the help text.
 #[derive(Clone, Copy, Debug)]
@@ -57,14 +53,14 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("backup", background::backup, "harbor during a full backup, after --seconds of load"),
     Scenario("overwrites", background::overwrites, "harbor on few keys, with a short history, while garbage is collected"),
     Scenario("retention", retention::retention, "harbor while 30,000 more keys a second are put, and deleted by their prefixes"),
-    Scenario("harbor", steady::harbor, "harbor with constant trimming and no fault"),
-    Scenario("small", steady::small, "small at 150,000 writes/s"),
-    Scenario("small-rate", steady::small_rate, "finds the highest rate of small that keeps the budget"),
-    Scenario("quiet", steady::quiet, "100 writes/s, against the floor; then no load at all"),
-    Scenario("untuned", steady::untuned, "bursts, reads, contention, big entries, 4 and 2,000 connections"),
-    Scenario("overload", steady::overload, "finds the capacity, then offers twice as much"),
+    Scenario("harbor", traffic::harbor, "harbor with constant trimming and no fault"),
+    Scenario("small", traffic::small, "small at 150,000 writes/s"),
+    Scenario("small-rate", traffic::small_rate, "finds the highest rate of small that keeps the budget"),
+    Scenario("quiet", traffic::quiet, "100 writes/s, against the floor; then no load at all"),
+    Scenario("untuned", traffic::untuned, "bursts, reads, contention, big entries, 4 and 2,000 connections"),
+    Scenario("overload", traffic::overload, "finds the capacity, then offers twice as much"),
     Scenario("hostile", hostile::hostile, "harbor beside each of eight kinds of expensive or greedy client"),
-    Scenario("tls", steady::tls, "harbor in plain text and under TLS, alternately"),
+    Scenario("tls", traffic::tls, "harbor in plain text and under TLS, alternately"),
     Scenario("leader-kill", loss::leader_kill, "the leader is killed, three times"),
     Scenario("leader-silent", loss::leader_silent, "the leader is frozen, three times"),
     Scenario("leader-loss", loss::leader_loss, "one kill and one freeze, with the leader's own clients counted apart"),
@@ -84,7 +80,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("return", transfer::comeback, "what a node with a state of --size [4GB] fetches after it was away"),
     Scenario("restart", scale::restart, "a node with --size [50GB] of log, a torn tail and a cold cache"),
     Scenario("large-state", scale::large_state, "cold keys, as the state doubles up to --size [8GB] in --memory"),
-    Scenario("sparse-state", sparse::sparse_state, "cold starts, stalls and uncached rows, on sparse states of --sizes"),
+    Scenario("steady", full_size::steady, "the main job on --keys, with old keys and deletes, minute by minute"),
     Scenario("memory", scale::memory, "peak memory under overload, with a frozen follower"),
 ];
 
@@ -120,7 +116,7 @@ pub struct Args {
     /// How many times `tls` measures plain text and then TLS.
     #[arg(long, default_value_t = 3, value_name = "N")]
     rounds: u32,
-    /// In `untuned`, `hostile`, `retention` and `sparse-state`, run only the cases whose labels contain one of these words.
+    /// In `untuned`, `hostile` and `retention`, run only the cases whose labels contain one of these words.
     #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
     cases: Vec<String>,
     /// The size of the log or state, where a scenario names one.
@@ -135,27 +131,25 @@ pub struct Args {
     /// Entries in one cycle of `trimming`.
     #[arg(long, default_value_t = 30_000_000, value_name = "N")]
     entries: u64,
-    /// The sizes of the live values in `sparse-state`.
-    #[arg(
-        long,
-        value_delimiter = ',',
-        default_value = "2GB,20GB,200GB,2TB",
-        value_name = "A,B,..."
-    )]
-    sizes: Vec<ByteSize>,
-    /// The most rows in a sparse state, whose values are made longer if need be. A row takes about
-    /// 53 bytes of disk.
-    #[arg(long, default_value_t = 1_200_000_000, value_name = "N")]
-    rows_max: u64,
-    // Off by default, because the states then stay on the disk. It saves generating them again,
-    // which took 100 s and 18 GB for 2 TB. Turn it on to repeat `sparse-state`. See
-    // journal/decisions/066-testing-two-terabytes.md.
-    /// Keep the sparse states here, with what they cost, and use both again. It must be on the disk of
-    /// --data-dir.
+    /// The number of keys in the state of `steady`.
+    #[arg(long, default_value = "1.2e9", value_name = "N", value_parser = full_size::key_count)]
+    keys: u32,
+    /// The number of nodes in `steady`.
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..=5))]
+    nodes: usize,
+    /// What happens to the five nodes of `steady` after --seconds, in order.
+    #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
+    faults: Vec<full_size::Fault>,
+    /// The first minutes of `steady`, in which the history fills, are shown but not judged.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    unjudged_minutes: usize,
+    // Off by default, because the state then stays on the disk, and is stale once the tables' format or options change.
+    // It saves half an hour of CPU time for 2 TB. Turn it on to repeat `steady`. See journal/decisions/410-a-computed-state.md.
+    /// Keep the generated state of `steady` here, and use it again.
     #[arg(long, value_name = "DIR")]
     states: Option<PathBuf>,
     /// The memory that a node may use, page cache included [default: 512MiB in `large-state`, and
-    /// 4GiB in `sparse-state`].
+    /// 16GiB in `steady`].
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// The cgroup under which scenarios make their own, to limit a node [default: this process's].
@@ -211,6 +205,12 @@ enum Clients {
 
 /// Runs the scenarios, and prints a summary of each at the end.
 pub fn run(args: &Args) -> Result<()> {
+    let mut args = args.clone();
+    // The old files of a computed state are served by an emulated disk.
+    if args.scenarios.iter().any(|it| it.0 == "steady") && args.disks.kind == DiskKind::Shared {
+        args.disks.kind = DiskKind::Fast;
+    }
+    let args = &args;
     args.disks.prepare_process()?;
     tidemark_task::keep_off_disk_interrupts();
     let mut summaries = Vec::new();

@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,6 +18,7 @@ use tidemark_harness::runtime::runtime;
 use tidemark_harness::status::status_page;
 
 use super::usage::{Meter, each_file, ensure_room};
+use crate::disks::old_files_of;
 
 pub(super) const NODES: usize = 5;
 /// The limit on a wait that should take a second or two.
@@ -154,12 +156,19 @@ impl Nodes {
     /// Drops a stopped node's files from the page cache, and nobody else's.
     pub(super) fn evict_page_cache(&self, node: usize) -> Result<()> {
         let mut paths = Vec::new();
-        each_file(&self.cluster.nodes()[node].data_dir, &mut |file| paths.push(file.path()));
+        each_file(&self.cluster.nodes()[node].data_dir, &mut |file| {
+            paths.extend(file.file_type().is_ok_and(|it| it.is_file()).then(|| file.path()));
+        });
         paths.iter().try_for_each(|path| {
             let file = File::open(path)?;
             file.sync_data()?;
             Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
         })
+    }
+
+    /// Where a node finds the old files of a computed state.
+    pub(super) fn old_files(&self, node: usize) -> PathBuf {
+        old_files_of(&self.cluster.spec().dir.join(node_name(node)))
     }
 
     pub(super) fn pid(&self, node: usize) -> Result<u32> {

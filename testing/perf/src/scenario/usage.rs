@@ -90,7 +90,7 @@ fn cpu_seconds(stat: &str) -> Option<f64> {
 }
 
 /// The time stolen from all cores since the boot, which is the eighth number in `/proc/stat`.
-fn stolen_seconds() -> f64 {
+pub(super) fn stolen_seconds() -> f64 {
     let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
     stat.split_whitespace().nth(8).and_then(|it| it.parse().ok()).unwrap_or(0.0) / TICKS_PER_SECOND
 }

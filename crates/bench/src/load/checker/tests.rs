@@ -6,11 +6,11 @@ use super::*;
 
 const SLOT: Key = Key { class: Class::Slot, number: 0 };
 const HOT: Key = Key { class: Class::Hot, number: 0 };
-const A: Write = Write { id: 1, value_bytes: 200 };
-const B: Write = Write { id: 2, value_bytes: 200 };
+const A: Write = Write { id: 1, value_bytes: 200, is_thin: false };
+const B: Write = Write { id: 2, value_bytes: 200, is_thin: false };
 
 fn checker() -> OnlineChecker {
-    OnlineChecker::new(Arc::new(KeySpace::new(Some(3000), 0)), 10_000)
+    OnlineChecker::new(Arc::new(KeySpace::new(Some(3000), 0, false)), 10_000)
 }
 
 fn answer(revision: i64, found: Option<Vec<KeyValue>>) -> Answer {
@@ -99,4 +99,18 @@ fn slot_may_vanish_only_once_it_is_released() {
     assert_eq!(checker.read(Request::Get(SLOT), 9, &[]), Err(WrongAnswer::KeyLost));
     assert_eq!(checker.keys.released_by(checker.keys.open_slot()), Some(SLOT));
     assert_eq!(checker.read(Request::Get(SLOT), 9, &[]), Ok(()));
+}
+
+#[test]
+fn a_delete_must_find_its_cold_key_and_no_later_read_may() {
+    let checker = OnlineChecker::new(Arc::new(KeySpace::new(None, 100, true)), 100);
+    let key = checker.keys.draw_delete();
+    let old = [KeyValue { value: vec![0; 200].into(), ..checker.pair(key, A, 2) }];
+    assert_eq!(checker.read(Request::Delete(key), 5, &[]), Err(WrongAnswer::KeyLost));
+    checker.read(Request::Get(key), 5, &old).unwrap();
+    checker.read(Request::Get(key), 6, &[]).unwrap();
+    checker.wrote(Request::Delete(key), 6).unwrap();
+    assert_eq!(checker.read(Request::Get(key), 6, &old), Err(WrongAnswer::DeletedKeyShown));
+    let kept = Key { number: 1, ..key };
+    assert_eq!(checker.read(Request::Get(kept), 6, &[]), Err(WrongAnswer::KeyLost));
 }

@@ -109,6 +109,12 @@ impl Rocks {
         self.layers.get_mut().counts = Some(self.noting_splits(counts));
     }
 
+    #[cfg(feature = "computed")]
+    pub fn set_counts(&mut self, buckets: Vec<(Vec<u8>, u64)>) {
+        let counts = self.layers.get_mut().counts.as_mut().expect("counts are kept");
+        Arc::make_mut(counts).set_buckets(buckets);
+    }
+
     /// Keeps no counts from now on. The record of them in the tables is of no later snapshot, and so is not believed again.
     pub fn forget_counts(&self) {
         let _no_flush = self.flushing.lock();

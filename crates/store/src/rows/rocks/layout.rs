@@ -108,7 +108,7 @@ pub(crate) fn row_keys(keys: &std::ops::Range<Bytes>) -> std::ops::Range<Vec<u8>
     row_key(Table::Keys, &keys.start)..row_key(Table::Keys, &keys.end)
 }
 
-fn put_row_key(table: Table, key: &[u8], out: &mut Vec<u8>) {
+pub(crate) fn put_row_key(table: Table, key: &[u8], out: &mut Vec<u8>) {
     match table {
         Table::Keys => out.push(ROW),
         _ => out.extend([OTHER_ROW, table as u8]),

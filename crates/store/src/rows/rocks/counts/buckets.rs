@@ -64,6 +64,14 @@ impl Counts {
         self.progress == progress
     }
 
+    /// Takes each bucket's first key and count on trust.
+    #[cfg(feature = "computed")]
+    pub fn set_buckets(&mut self, buckets: Vec<(Vec<u8>, u64)>) {
+        let bucket =
+            |(first, count): (Vec<u8>, u64)| Bucket { first: first.into(), count: Some(count) };
+        self.buckets = buckets.into_iter().map(bucket).collect();
+    }
+
     /// The last entry that those tables have applied.
     pub fn applied(&self) -> Index {
         decode_progress(&self.progress).map_or(Index(0), |it| it.position.index)

@@ -1,0 +1,161 @@
+//! The main job at full size: a load that keeps the size level, on a [computed state](crate::computed).
+//!
+//! Each node has an emulated disk, a mount of the old files and a cgroup of its own, and so its own page cache.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tidemark_bench::{ComputedKeys, Load, Point};
+use tidemark_cluster::remove_dir_if_present;
+use tidemark_harness::cgroup::Cgroup;
+use tidemark_log::Term;
+
+use super::harness::Harness;
+use super::loss::{await_catch_up, kill};
+use super::minutes::Minutes;
+use super::nodes::{NODES, Nodes, SHORT_WAIT};
+use crate::computed::{Shape, generate, graft};
+use crate::disks::DiskKind;
+
+/// What a node may use, page cache included.
+const MEMORY_BYTES: u64 = 16 << 30;
+const COMMIT_P99_MS: f64 = 5.0;
+const RETURN_S: f64 = 180.0;
+const SERVE_S: f64 = 5.0;
+
+/// Reads a number of keys, such as `1.2e9`.
+pub(super) fn key_count(text: &str) -> Result<u32> {
+    let (count, range) =
+        (text.parse::<f64>()?, Shape::KEYS_MIN as f64..=ComputedKeys::COUNT_MAX as f64);
+    ensure!(range.contains(&count), "give from {:e} to {:.1e} keys", range.start(), range.end());
+    Ok(count as u32)
+}
+
+pub(super) fn steady(harness: &mut Harness) -> Result<()> {
+    let (args, shape) = (harness.args.clone(), Shape::new(harness.args.keys));
+    ensure!(
+        matches!(args.disks.kind, DiskKind::Fast | DiskKind::Network),
+        "steady needs --disks fast or network"
+    );
+    ensure!(args.faults.is_empty() || args.nodes == NODES, "--faults needs five nodes");
+    println!("  state    {shape}");
+    let generated = generated_state(&shape, args.states.as_deref().unwrap_or(harness.dir()))?;
+    let memory = args.memory.map_or(MEMORY_BYTES, |size| size.as_u64());
+    let cgroups = (0..args.nodes).map(|_| Cgroup::limiting_memory(args.cgroup.as_deref(), memory));
+    let cgroups = cgroups.collect::<Result<Vec<_>>>()?;
+    harness.computed_state = Some(generated.clone());
+    let mut nodes = harness.cluster_of(args.nodes, "")?;
+    // Walking 80,000 files would be a load of its own, and would fill the caches.
+    nodes.measures_disk = false;
+    give_state(&mut nodes, &shape, &generated)?;
+
+    let began = Instant::now();
+    (0..args.nodes).try_for_each(|node| start_in(&mut nodes, node, &cgroups))?;
+    nodes.wait_all_ready()?;
+    harness.results.at_most_anyway("cold start, s", began.elapsed().as_secs_f64(), SERVE_S);
+
+    let flags = format!("--cold-keys {} --computed --read-back 10000 --warm-up 0", shape.keys());
+    let (length, mut minutes, mut return_s) = (harness.length(), Minutes::default(), None);
+    let report = harness.measure(&mut nodes, "load", &flags, |nodes, load| {
+        minutes.watch(nodes, load, length)?;
+        for fault in &args.faults {
+            match fault {
+                Fault::Return => return_s = Some(comeback(nodes, load, &cgroups)?),
+                Fault::LeaderKill => kill_leader(nodes, load, &cgroups)?,
+            }
+        }
+        Ok(())
+    })?;
+    minutes.print(&report.minutes);
+    let judged = report
+        .minutes
+        .iter()
+        .take(length.as_secs().div_ceil(60) as usize)
+        .skip(args.unjudged_minutes);
+    let worst = |figure: fn(&Point) -> f64| judged.clone().map(figure).reduce(f64::max);
+    if let (Some(write), Some(read)) = (worst(|it| it.writes.p99_ms), worst(|it| it.read_p99_ms)) {
+        harness.results.at_most("worst minute's commit p99, ms", write, COMMIT_P99_MS);
+        harness.results.at_most("worst minute's read p99, ms", read, COMMIT_P99_MS);
+    }
+    let refused = report.writes.refused + report.reads.refused;
+    harness.results.at_most_anyway("refused requests", refused as f64, 0.0);
+    if let Some(seconds) = return_s {
+        harness.results.at_most_anyway("return from behind the log, s", seconds, RETURN_S);
+    }
+    fs::write(harness.out().join("minutes.json"), serde_json::to_string(&minutes)?)?;
+    Ok(())
+}
+
+/// What happens to five nodes after the steady part, while the load goes on.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(super) enum Fault {
+    /// A follower stays away until it is behind the log, and returns.
+    Return,
+    /// The leader is killed, and started again.
+    LeaderKill,
+}
+
+fn generated_state(shape: &Shape, folder: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(folder.join(format!("state-{}", shape.keys())))?;
+    if !path.exists() {
+        let (unfinished, began) = (path.with_extension("unfinished"), Instant::now());
+        remove_dir_if_present(&unfinished)?;
+        generate(shape, &unfinished)?;
+        fs::rename(&unfinished, &path)?;
+        println!("  state    generated in {:.0?}", began.elapsed());
+    }
+    Ok(path)
+}
+
+/// Creates the cluster, stops it, and gives each node the generated state in place of its own.
+fn give_state(nodes: &mut Nodes, shape: &Shape, generated: &Path) -> Result<()> {
+    let all = 0..nodes.cluster.nodes().len();
+    nodes.cluster.start_new()?;
+    nodes.wait_all_ready()?;
+    nodes.wait_serving(0)?;
+    all.clone().try_for_each(|node| nodes.wait_caught_up(node).map(drop))?;
+    let (leader, status) = nodes.wait_for("a leader", SHORT_WAIT, Nodes::leader_now)?;
+    let ids = all.clone().map(|node| Some(nodes.status(node)?.member_id));
+    let ids: Vec<_> = ids.collect::<Option<_>>().context("a node is silent")?;
+    // The leader stops last, so that it hands over to nobody, and the term stands.
+    for node in all.filter(|node| *node != leader).chain([leader]) {
+        nodes.cluster.terminate(node, SHORT_WAIT);
+    }
+    std::thread::scope(|scope| {
+        let start = |node: usize| {
+            let (mount, state) =
+                (nodes.old_files(node), nodes.cluster.nodes()[node].data_dir.join("state"));
+            let (term, ids) = (Term(status.term), &ids);
+            scope.spawn(move || graft(shape, generated, &mount, &state, term, ids))
+        };
+        let threads: Vec<_> = (0..ids.len()).map(start).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+    })?;
+    (0..ids.len()).try_for_each(|node| nodes.evict_page_cache(node))
+}
+
+fn start_in(nodes: &mut Nodes, node: usize, cgroups: &[Cgroup]) -> Result<()> {
+    nodes.cluster.start(node)?;
+    cgroups[node].admit(nodes.pid(node)?)
+}
+
+/// Returns how long the follower took to catch up. Its absence lasts as long as `--log-retain` makes it.
+fn comeback(nodes: &mut Nodes, load: &Load, cgroups: &[Cgroup]) -> Result<f64> {
+    let [_, away, ..] = nodes.leader_first()?;
+    kill(nodes, load, away);
+    let (_, leader) = nodes.wait_for("a leader", SHORT_WAIT, Nodes::leader_now)?;
+    nodes.wait_trimmed_past(leader.written_index + 1)?;
+    load.annotate("return");
+    start_in(nodes, away, cgroups)?;
+    await_catch_up(nodes, load, away)
+}
+
+fn kill_leader(nodes: &mut Nodes, load: &Load, cgroups: &[Cgroup]) -> Result<()> {
+    let [leader, ..] = nodes.leader_first()?;
+    kill(nodes, load, leader);
+    nodes.sleep(Duration::from_secs(3))?;
+    start_in(nodes, leader, cgroups)?;
+    await_catch_up(nodes, load, leader).map(drop)
+}
