@@ -89,7 +89,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | A rescue turns users off | Fixed | [Every batch carries the sign](bugs/a-rescue-turned-users-off.md) |
 | A restore, a recovery or an import undoes a revocation | In part | [An import compares the rights](bugs/an-import-succeeded-with-less-than-etcd-had.md). Whatever loses writes can lose a revocation |
 | A crafted message crashes protobuf 2 | Refuted | `raft-rs-nested-message` passes with the locked version. No other message was tried |
-| The adapters believe strangers | Deliberate | The host owns the network, as [the manual](../docs/log.md#what-the-adapters-leave-to-you) says |
+| The adapters believe strangers | Deliberate | The host owns the network, as [the manual](../docs/adapters.md#what-they-cannot-detect) says |
 | A `recover` that stays root follows a planted link | In part | [Landlock confines it](bugs/root-followed-a-link-that-was-planted-late.md), on kernels that have that |
 | Wrong passwords keep out a client of the same address and name | Open | `reconnecting-guessers-keep-a-user-out`. [The queue](decisions/177-a-queue-for-logins.md) cannot tell the two apart |
 | The time of a refused login shows whether a user exists | Fixed | [Refusals are alike](bugs/a-refusals-time-showed-a-user.md) |
@@ -125,7 +125,7 @@ Those tries ran on real processes. The ones that found nothing ran once or twice
 | Members that are too far apart keep no leader | Deliberate | Raft needs a timeout above the round trip, and [the nodes say so](bugs/members-too-far-apart-said-that-no-action-was-needed.md) |
 | A new node may never join beside several vacant or removed seats | Not tried | See [the vacancies](bugs/two-vacancies-kept-a-name-at-its-old-address.md) and [the removed seats](bugs/a-new-node-calls-only-removed-members.md) |
 | A backup's hung disk stops garbage collection | In part | [It gives up after five minutes](bugs/a-slow-base-let-the-checkpoint-expire.md). An abandoned checkpoint still holds up a repair for a minute |
-| The adapters stop at a changed entry, and repair no old segment | Deliberate | Stopping keeps a wrong entry out. Repairs are [left to the host](../docs/log.md#what-the-adapters-leave-to-you) |
+| The adapters stop at a changed entry, and repair no old segment | Deliberate | Stopping keeps a wrong entry out. Repairs are [left to the host](../docs/adapters.md#what-they-cannot-detect) |
 | The generator of sparse states panics at some sizes | Open, no test | Its code is unchanged. Only benchmarks use it |
 
 ## Admitted: other promises

@@ -30,6 +30,7 @@ A raft-rs log of the build before no longer opened if its snapshot was within 8 
 ## What is still open
 
 Nothing is. The outlines and their tests are gone, because [an accepted loss now begins a new cluster](../decisions/074-adapters-new-cluster.md). `accepted_loss.rs` in each adapter's tests covers that.
+A majority that had gone back was then missed, so [the adapters compare histories again](../decisions/392-the-adapters-compare-histories.md), with tests in `divergence.rs`.
 With outlines, a member gave up the last copy of entries in these cases:
 
 - **The member does not know that they committed** (`member_stops_although_a_restart_made_it_forget_what_it_had_committed`). They then look like any entries that Raft must overwrite.

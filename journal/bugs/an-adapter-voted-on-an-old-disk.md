@@ -12,7 +12,7 @@ Under openraft, the runtime directory remembers which id has run in which direct
 
 **Later,** openraft got [a gate for the host's network](../decisions/287-a-gate-for-openrafts-network.md), whose tests are in `crates/adapters/openraft/tests/store/old_disks.rs`. Two of those fail without it.
 
-**Still open** An openraft host without that gate does not notice a disk that has gone back.
+A host without that gate missed a disk that had gone back, so [the store now requires it](../decisions/390-the-adapters-sit-out-a-lease.md).
 
 **Tests** Those in `crates/adapters/raft-rs/tests/members/rolled_back.rs`, and `emptied_member_is_not_new_to_a_machine_that_remembers_it`.
 

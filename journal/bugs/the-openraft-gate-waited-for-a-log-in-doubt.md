@@ -8,9 +8,7 @@
 
 **Fix** A member in doubt testifies to no log.
 
-**Test** `rebooted_members_do_not_wait_for_a_longer_log_that_is_in_doubt` fails without the fix.
-
-**Cost** None beyond the known gap for an old disk beside a damaged log.
+**Undone** That let an old disk beside a damaged log lose a committed entry. [The members wait again](../decisions/390-the-adapters-sit-out-a-lease.md), and say that they need a vouch (`rebooted_members_wait_for_a_longer_log_that_is_in_doubt_until_they_are_vouched_for`).
 
 ## What that tester found besides
 

@@ -14,6 +14,6 @@
 
 **Cost** `Gate::testify` and the closure of `Gate::run` take one argument more. Version 0.1 had neither.
 
-**Still open** With the fix, 1 of 1,616 histories failed in another way, at seed 495. It reached term 853, and member 2 never caught up. This cause is read from the members' last metrics, and was not reproduced.
+**A livelock** With the fix, 1 of 1,616 histories failed in another way, at seed 495. It reached term 853, and member 2 never caught up. This cause is read from the members' last metrics, and was not reproduced.
 The newest membership that anyone had was an uncommitted one without member 3, which the others kept electing. So the gate took each of its terms for a leaving leader's, and raised the term again.
-To outlast only the leaders in each voter's first testimony may end that. It changes a safety rule, and was not tried. Neither were the remedies in the README.
+The gate now outlasts only the leaders in each voter's first testimony, since a later one has no forgotten word of this member's. A commit without the member also counts in any term. The test is `leader_that_is_elected_after_the_first_answers_is_not_deposed`.

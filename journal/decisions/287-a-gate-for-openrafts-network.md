@@ -21,7 +21,7 @@ It has been through no model. A tester then found [a hang and a gap](../bugs/the
 
 **Cost.** A host must change, so one that was written for version 0.1 keeps the bug. If a majority reboots while a voter is gone, the cluster waits for `Gate::vouch_for_disk`.
 
-**Still open.** [A sole voter's disk, and one beside a damaged log](../bugs/old-disks-got-past-the-openraft-gate.md#what-stays).
+**Since then,** [the gate is required, and covers a sole voter's disk and one beside a damaged log](390-the-adapters-sit-out-a-lease.md).
 
 ## A raft-rs disk from before any learner
 

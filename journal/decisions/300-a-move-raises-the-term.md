@@ -19,3 +19,5 @@ And the jump hid from a learner which terms its sole voter may have led. After a
 
 **Cost.** A move costs an election. Under raft-rs that needs one voter more, so moving a learner stops a bare majority. An openraft member waits for a round trip after each restart.
 After 4,095 moves in one generation, further ones are not announced. It has been through no model, and the random histories move no member.
+
+**Replaced** by [a lease](390-the-adapters-sit-out-a-lease.md).

@@ -16,3 +16,5 @@ The gate then turns campaigns off, and leaves the sign that the log is unconfirm
 openraft handles several notifications before it saves a vote, and a host may trigger a campaign. So one campaign can slip through. The store refuses to save its victory, which stops the member.
 
 **Cost.** A member on probation asks the others every 50 ms, for as long as most hosts have no gate. If any member moves in that time, it counts as rebooted. This has been through no model.
+
+**Replaced** by [a lease](390-the-adapters-sit-out-a-lease.md).

@@ -62,6 +62,12 @@ impl Handle {
         self.shared.engine.advice.lock().commit = commit;
     }
 
+    /// Makes [`Found::stopped_for`](crate::Found::stopped_for) count from now, as the log itself does every second.
+    pub fn note_running(&self) {
+        // A failure only makes that time longer, and the log's own next attempt reports it.
+        _ = self.shared.engine.note_running();
+    }
+
     /// Suspends or resumes [`Config::copies_ack_mark`], for a host that only sometimes has peers to ask.
     pub fn set_skips_mark_copy(&self, skips: bool) {
         self.shared.engine.advice.lock().skips_mark_copy = skips;

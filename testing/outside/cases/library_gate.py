@@ -32,7 +32,8 @@ def brief(members):
 @case("openraft-damaged-log-is-the-longest")
 def damaged_log_is_the_longest(rig):
     """Three members lose power, the leader last, so that it has a few entries more. Its last one is damaged (disarmed: it is not).
-    All three start again. Two of them are sound, and every voter answers, so the cluster must take writes."""
+    All three start again. The other two cannot tell that from a commit which one of them has forgotten, so they must wait. Once the operator
+    has vouched for them, the cluster must take writes."""
     members = a, b, c = found_openraft(rig)
     b.reboot(), c.reboot()
     for i in range(3):
@@ -42,6 +43,9 @@ def damaged_log_is_the_longest(rig):
         a.spoil("unanswered-2")
     for m in members:
         m.start()
+    if rig.armed:
+        require(not write(members, "early", 5), lambda: f"a leader was elected without what the damaged log may have acknowledged: {brief(members)}")
+        b.call("vouch"), c.call("vouch")
     require(write(members, "after", 20), lambda: f"no write in 20 s, with all three up: {brief(members)}")
     return "the cluster takes writes"
 
@@ -134,14 +138,16 @@ def raft_rs_back_on_the_old_host(rig):
     return "the sale stands"
 
 
-@case("openraft-sole-voter-awaits-a-learner")
-def sole_voter_awaits_a_learner(rig):
-    """The only voter reboots while its learner is down (disarmed: up). Every voter answers, so it must take writes."""
+@case("openraft-sole-voter-awaits-the-operator")
+def sole_voter_awaits_the_operator(rig):
+    """The only voter reboots while its learner is down (disarmed: up). It must say that it needs the operator's word, and then take writes."""
     a, = found_openraft(rig, 1)
     learner = OpenRaft(rig, 2).start("new")
     control(a.call("learner", learner.id), "no learner")
     if rig.armed:
         learner.stop()
     a.reboot()
-    require(write([a.start()], "after", 15), lambda: f"no write in 15 s: {brief([a])}")
+    require(not write([a.start()], "early", 3) and "vouch" in a.status()["awaited"], a.status)
+    a.call("vouch")
+    require(write([a], "after", 15), lambda: f"no write in 15 s: {brief([a])}")
     return "it takes writes"

@@ -1,9 +1,11 @@
-"""A start that accepts a loss is interrupted and repeated, while another member has accepted the loss already."""
+"""A start that accepts a loss is interrupted and repeated, while another member has accepted the loss already.
+
+The operator names all others as fenced, so only their meeting keeps the two clusters apart."""
 
 import signal
 
 from cases import case
-from cases.library_embedding import Network, found_openraft, write
+from cases.library_embedding import Network, fenced, found_openraft, write
 from rig import Rig, premise, require, until
 
 
@@ -15,11 +17,11 @@ def openraft_repeats(rig: Rig) -> str:
     premise(until(lambda: b.state() and c.state(), 10), "the followers lack the first write")
     for member in members:
         member.stop()
-    premise(write([b.start("accept-loss")], "slot-7=alice"), "B does not lead")
+    premise(write([b.start("accept-loss", fenced=fenced(a, c))], "slot-7=alice"), "B does not lead")
     b.proc.send_signal(signal.SIGSTOP)
     a.start("accept-loss").stop()
     b.proc.send_signal(signal.SIGCONT)
-    a.start("accept-loss" if rig.armed else "restart")
+    a.start("accept-loss" if rig.armed else "restart", fenced=fenced(b, c))
     require(not write([a], "slot-7=bob", 5), lambda: f"B applied {b.state()}, and A applied {a.state()}")
     return "only B takes writes"
 
@@ -33,15 +35,15 @@ def raft_rs_repeats(rig: Rig) -> str:
         rig.root = root / str(attempt)
         rig.root.mkdir()
         network = Network(rig)
-        a, b, _ = members = network.found()
+        a, b, c = members = network.found()
         for member in members:
             member.stop()
-        premise(b.start("accept-loss").lead(), "B does not lead")
+        premise(b.start("accept-loss", fenced=fenced(a, c)).lead(), "B does not lead")
         b.do("propose", "slot-7=alice")
         sold = b.state()
         a.start("accept-loss").stop()
         network.queue.clear()
-        a.start("accept-loss" if rig.armed else "restart")
+        a.start("accept-loss" if rig.armed else "restart", fenced=fenced(b, c))
         network.tick(60)
         a.do("propose", "slot-7=bob")
         require(b.proc and not a.state(), f"in try {attempt}, B applied {sold} and said {b.said.get('error')!r}, and A applied {a.state()}")

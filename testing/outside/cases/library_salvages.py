@@ -18,7 +18,7 @@ def from_the_snapshots_end(rig):
     sold, spoiled = a.state(), f"sale-{4 + rig.armed}"
     a.stop(), a.spoil(spoiled)
     salvage(rig, a.dir, "--base", f"0:{next(index for index, text in sold.items() if text == spoiled) + 1}")
-    require(write([a.start()], "after", 8), lambda: f"the only voter takes no write: {a.said} {a.status()}")
+    require(write([a.start(vouch=1)], "after", 8), lambda: f"the only voter takes no write: {a.said} {a.status()}")
     require(sold.items() <= a.state().items(), lambda: f"it lacks {dict(sold.items() - a.state().items())}")
     return "it has every sale"
 

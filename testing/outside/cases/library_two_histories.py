@@ -38,15 +38,16 @@ def two_histories(rig: Rig) -> str:
 def two_accepted_losses_apart(rig: Rig) -> str:
     """A and B both start with `AcceptLoss`, and cannot reach each other (disarmed: they can). Only one may sell the slot."""
     network = Network(rig)
-    members = a, b, _ = network.found()
+    members = a, b, c = network.found()
     for member in members:
         member.stop()
     network.cut_off = {b.id} if rig.armed else set()
     for member in a, b:
-        member.start("accept-loss")
+        member.start("accept-loss", fenced=c.id)
     network.tick(60)
     a.do("propose", "slot-7=alice")
     b.do("propose", "slot-7=bob")
     network.tick(60)
     require(not (a.state() and b.state()), f"A applied {a.state()}, and B applied {b.state()}")
-    return "one cluster takes writes"
+    require(rig.armed or a.state() or b.state(), f"neither takes writes: {a.said}, {b.said}")
+    return "at most one cluster takes writes"

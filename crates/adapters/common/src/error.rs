@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use tidemark_log::{Copied, Index, Position};
 
+use crate::Contradiction;
+
 /// The result of most calls.
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -64,6 +66,15 @@ pub enum Error {
          state, which may have entries that the new cluster lacks, and rejoin empty with a new id"
     )]
     Replaced,
+    /// A leader lacks an entry that this member knows to be committed. The member has changed nothing.
+    #[error(
+        "{0}: other members have lost entries, so keep this one's log and state, and rejoin empty \
+         with a new id"
+    )]
+    Diverged(Contradiction),
+    /// Such a directory cannot tell a restart of the process from a disk that has gone back in time.
+    #[error("the runtime directory {dir} is not on tmpfs or ramfs: use one under /run or /dev/shm")]
+    RuntimeDirOnDisk { dir: PathBuf },
     /// A new cluster needs a term far beyond the old one's.
     #[error("there is no term for a new cluster: accepting a loss needs terms of 64 bits")]
     TermsExhausted,

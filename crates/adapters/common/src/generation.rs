@@ -19,6 +19,11 @@ pub fn begin(term: u64, nonce: u64) -> Result<u64> {
     generation.checked_mul(1 << ELECTION_BITS).ok_or(Error::TermsExhausted)
 }
 
+/// Whether `term` is one that [`begin`] gives. Its member has yet to campaign in its new cluster.
+pub fn is_first_term(term: u64) -> bool {
+    term > 0 && term.is_multiple_of(1 << ELECTION_BITS)
+}
+
 /// Whether `term` is of a later generation than `other`.
 pub fn is_later(term: u64, other: u64) -> bool {
     term >> ELECTION_BITS > other >> ELECTION_BITS

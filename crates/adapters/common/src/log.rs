@@ -91,16 +91,17 @@ impl MemberLog {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::{Config, FaultDisk, Term};
+    use tidemark_log::{Config, Term};
 
     use super::*;
     use crate::Start;
+    use crate::start::tests::machine;
 
     #[test]
     fn view_shows_every_change_at_once_whether_from_memory_or_disk() {
         let mut config = Config::new("/log", "/run");
         config.segment_size = 4 << 20;
-        let found = Start::New.examine(Arc::new(FaultDisk::new(1)), config).unwrap();
+        let found = Start::New.examine(Arc::new(machine()), config).unwrap();
         let mut log = MemberLog::accept(found, Meta::default(), || {}).unwrap();
         let (mut rng, mut model) = (fastrand::Rng::with_seed(1), Vec::<Entry>::new());
         let mut from_disk = 0;

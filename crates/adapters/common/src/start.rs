@@ -19,14 +19,15 @@ pub enum Start {
     /// Again, on its own directory. An empty one is refused, and so is one that is seen to be a copy.
     Restart,
     /// On a directory that was copied while the member was stopped, and has not run since. One that
-    /// this machine knows to be out of date is refused. On another machine, it [causes an election](crate::moves).
+    /// this machine knows to be out of date is refused. The member counts as [rebooted](crate::Confirmation).
     Moved,
     /// As the only voter of a new cluster, which begins with all that this member still has.
     /// **Committed entries may be lost for good.** It is for a cluster that can elect nobody.
     ///
-    /// Stop every member, and use it on **exactly one**, the most up to date. Each use begins another
-    /// cluster. Then add the others as `New`, under new ids. A member of the old cluster that hears
-    /// from the new one stops with [`Error::Replaced`], and keeps its entries.
+    /// Stop every member, and use it on **exactly one**, the most up to date. It serves once each other
+    /// member has [given way or is named as fenced](crate::Claim). Then add the others as `New`, under new
+    /// ids. A member of the old cluster that hears from the new one stops with [`Error::Replaced`], and
+    /// keeps its entries.
     AcceptLoss,
 }
 
@@ -36,6 +37,9 @@ impl Start {
         if config.mode != Mode::Strict {
             let problem = "the relaxed mode needs election rules that this Raft library lacks";
             return Err(tidemark_log::Error::Config(problem).into());
+        }
+        if !disk.is_in_memory(&config.runtime_dir) {
+            return Err(Error::RuntimeDirOnDisk { dir: config.runtime_dir });
         }
         // A follower cannot refuse an entry, and its leader may have larger segments.
         config.stretches_segments = true;
@@ -53,13 +57,19 @@ impl Start {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::path::Path;
 
     use tidemark_disk::Restore;
     use tidemark_log::{FaultDisk, Meta};
 
     use super::*;
+
+    pub fn machine() -> FaultDisk {
+        let disk = FaultDisk::new(1);
+        disk.mount_volatile(Path::new("/run")).unwrap();
+        disk
+    }
 
     fn examine(disk: &FaultDisk, start: Start) -> Result<Found> {
         start.examine(Arc::new(disk.clone()), Config::new("/log", "/run"))
@@ -71,7 +81,7 @@ mod tests {
 
     #[test]
     fn only_a_new_member_starts_on_an_empty_disk() {
-        let disk = FaultDisk::new(1);
+        let disk = machine();
         for start in [Start::Restart, Start::Moved, Start::AcceptLoss] {
             assert!(matches!(examine(&disk, start), Err(Error::Empty { .. })));
         }
@@ -85,8 +95,15 @@ mod tests {
     }
 
     #[test]
+    fn runtime_directory_on_a_disk_is_refused_before_anything_is_written() {
+        let disk = FaultDisk::new(1);
+        assert!(matches!(examine(&disk, Start::New), Err(Error::RuntimeDirOnDisk { .. })));
+        assert_eq!(disk.changes(), 0);
+    }
+
+    #[test]
     fn copy_is_refused_until_it_is_said_to_have_moved() {
-        let (disk, dir) = (FaultDisk::new(1), Path::new("/log"));
+        let (disk, dir) = (machine(), Path::new("/log"));
         run(&disk, Start::New);
         disk.restore_dir(dir, &disk.copy_dir(dir).unwrap(), Restore::NewFiles).unwrap();
         for start in [Start::Restart, Start::AcceptLoss, Start::Restart] {
@@ -100,7 +117,7 @@ mod tests {
     /// and the operator then switches to the copy. The machine knows that the copy is out of date.
     #[test]
     fn copy_that_is_known_to_be_old_is_refused_even_as_moved() {
-        let (disk, dir) = (FaultDisk::new(1), Path::new("/log"));
+        let (disk, dir) = (machine(), Path::new("/log"));
         run(&disk, Start::New);
         let copy = disk.copy_dir(dir).unwrap();
         let vote = Meta { term: tidemark_log::Term(5), vote: Some(2), ..Meta::default() };

@@ -9,7 +9,6 @@ use tokio::sync::watch;
 /// Entries that this member may have acknowledged are missing. The [crate's documentation](crate)
 /// says what to do. It displays in words for the operator.
 #[derive(Clone)]
-#[must_use = "a member in doubt must neither vote nor campaign"]
 pub struct Doubt<C: RaftTypeConfig> {
     pub(crate) floor: LogIdOf<C>,
     pub(crate) over: watch::Receiver<bool>,

@@ -6,9 +6,10 @@ use openraft::RaftTypeConfig;
 use openraft::entry::RaftEntry;
 use openraft::type_config::alias::LogIdOf;
 use tidemark_log::{Entry, Position};
+use tidemark_log_member::{History, View};
 
 use crate::codec::{self, Encoding};
-use crate::record::place;
+use crate::term::{EntryTerm, pair, place};
 use crate::{Error, Result};
 
 const POSITIONAL: u8 = 0;
@@ -43,4 +44,30 @@ pub(crate) fn earliest_known_id<C: RaftTypeConfig>(first: &C::Entry) -> LogIdOf<
         Some(before) if is_write => LogIdOf::<C>::new(id.leader_id, before),
         _ => id,
     }
+}
+
+/// The history of the log's entries. It finds the end of each term by bisection.
+pub(crate) fn read_history<C: RaftTypeConfig>(view: &View) -> Result<History<EntryTerm<C>>> {
+    let read = |index: u64| -> Result<Option<_>> {
+        let at = place(index).index;
+        let entry = view.entries(at, at, 0)?.first().map(decode::<C>).transpose()?;
+        Ok(entry.map(|it| pair::<C>(&it.log_id())))
+    };
+    let (mut history, mut next) = (History::default(), view.base().index.0);
+    while let Some(first) = read(next)? {
+        let (mut last, mut beyond) = (next, view.last().index.0);
+        while last + 1 < beyond {
+            let middle = last.midpoint(beyond);
+            match read(middle)? {
+                Some((term, _)) if term == first.0 => last = middle,
+                _ => beyond = middle,
+            }
+        }
+        history.add(first.clone());
+        if last > next {
+            history.add((first.0, last));
+        }
+        next = last + 1;
+    }
+    Ok(history)
 }

@@ -14,7 +14,7 @@ use tidemark_log_member::View;
 
 use crate::Result;
 use crate::entry::decode;
-use crate::record::place;
+use crate::term::place;
 
 /// What one message of replication carries at most, unless a single entry is larger.
 const BATCH_BYTES_MAX: usize = 4 << 20;

@@ -6,11 +6,11 @@ use openraft::RaftTypeConfig;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::vote::{RaftLeaderId, RaftVote};
 use serde::{Deserialize, Serialize};
-use tidemark_log::{Index, Meta, Position, Term};
+use tidemark_log::{Meta, Position, Term};
 
 use crate::codec::{self, Encoding};
 use crate::succession::Succession;
-use crate::term::term_of;
+use crate::term::{EntryTerm, term_of};
 
 const MAGIC: &[u8] = b"openraft2";
 /// Builds that wrote this stored the record and the entries by position. They refuse any other.
@@ -30,9 +30,12 @@ pub(crate) struct Record<C: RaftTypeConfig> {
     /// The member has heard from a cluster that has replaced its own.
     #[serde(default)]
     pub is_replaced: bool,
-    /// The term with which the gate is to [announce a move](tidemark_log_member::moves), or 0.
+    /// The [ends](tidemark_log_member::History::ends) of the purged entries' history.
     #[serde(default)]
-    pub move_term: u64,
+    pub history: Vec<(EntryTerm<C>, u64)>,
+    /// An entry that is committed. It lags.
+    #[serde(default)]
+    pub committed: Option<LogIdOf<C>>,
     /// The loss that the member has accepted, until its first campaign. A host may well restart in between.
     #[serde(default)]
     pub succession: Option<Succession<C>>,
@@ -46,7 +49,8 @@ impl<C: RaftTypeConfig> Record<C> {
             floor: None,
             member: None,
             is_replaced: false,
-            move_term: 0,
+            history: Vec::new(),
+            committed: None,
             succession: None,
         }
     }
@@ -80,10 +84,4 @@ impl<C: RaftTypeConfig> Record<C> {
         // With a committed vote for itself, it would campaign at once whatever its settings.
         self.vote = Some(VoteOf::<C>::from_leader_id(leader, false));
     }
-}
-
-/// Where the log keeps openraft's entry `index`, which counts from 0. The term is always 0: a
-/// leader's id need not be a number, and the payload has it.
-pub(crate) fn place(index: u64) -> Position {
-    Position { term: Term(0), index: Index(index.saturating_add(1)) }
 }

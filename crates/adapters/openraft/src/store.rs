@@ -10,18 +10,19 @@ use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::vote::{RaftLeaderId, RaftVote};
-use openraft::{OptionalSend, RaftLogReader, RaftTypeConfig};
+use openraft::{LogIdOptionExt, OptionalSend, RaftLogReader, RaftTypeConfig};
 use parking_lot::Mutex;
-use tidemark_log::{Config, Disk, Index, Stats, Ticket, Verdict};
-use tidemark_log_member::{MemberLog, generation, moves};
+use tidemark_log::{Config, Disk, Index, Position, Stats, Ticket, Verdict};
+use tidemark_log_member::{Confirmation, History, MemberLog, generation};
 use tokio::sync::watch;
 
-use crate::entry::{decode, earliest_known_id, encode};
-use crate::gate::Stored;
-use crate::record::{Record, place};
+use crate::admission::{Admission, Stored};
+use crate::commit::CommitMark;
+use crate::entry::{decode, earliest_known_id, encode, read_history};
+use crate::record::Record;
 use crate::sign::Sign;
 use crate::succession::Succession;
-use crate::term::term_of;
+use crate::term::{pair, place, term_of};
 use crate::{Doubt, Error, Gate, Health, LogReader, Result, Start};
 
 /// What [`LogStore::open_as`] found.
@@ -29,7 +30,7 @@ use crate::{Doubt, Error, Gate, Health, LogReader, Result, Start};
 pub enum Opened<C: RaftTypeConfig> {
     /// The store has all that it ever acknowledged.
     Sound(LogStore<C>),
-    /// It may not. The member must follow, and neither vote nor campaign, until the doubt is over.
+    /// It may not. Its gate keeps the member out of elections until the doubt is over.
     InDoubt(LogStore<C>, Doubt<C>),
 }
 
@@ -43,6 +44,7 @@ pub struct LogStore<C: RaftTypeConfig> {
     reader: LogReader<C>,
     doubt_over: watch::Sender<bool>,
     gate: Gate<C>,
+    commit_mark: CommitMark,
 }
 
 impl<C: RaftTypeConfig> LogStore<C> {
@@ -68,7 +70,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
     ///
     /// `members` is that cluster's first membership, with `id` as its only voter. It is appended
     /// behind all that the log and `machine` hold. Pass the store and that machine to `Raft::new`.
-    /// [`Gate::run`] then stops the member as replaced, if an old member answers from another new cluster.
+    /// [`Gate::run`] lets the member lead once each old member has given way or is [fenced](Gate::fence).
     pub async fn accept_loss(
         id: C::NodeId,
         disk: Arc<dyn Disk>,
@@ -94,19 +96,26 @@ impl<C: RaftTypeConfig> LogStore<C> {
             store.purge(applied).await?;
         }
 
-        let old_leader = store.record.vote.as_ref().map(|it| it.leader_id().clone());
-        let succession = Succession::read(&mut store, machine, old_leader).await;
-        store.gate.succeed(succession.clone());
-        store.record.succession = Some(succession);
+        // An acceptance is interrupted, and repeated. If the member took the first attempt for its old
+        // cluster, it would wait for no old member.
+        if store.record.succession.is_none() {
+            let old_leader = store.record.vote.as_ref().map(|it| it.leader_id().clone());
+            store.record.succession = Some(Succession::read(&mut store, machine, old_leader).await);
+        }
+        store.gate.lock().succession.clone_from(&store.record.succession);
+        // The new cluster reuses the indexes of what is lost.
+        store.gate.lock().stored.committed = None;
 
         // The member is in doubt until it has the new membership, in case it crashes before that.
         let first = LogIdOf::<C>::new(leader.to_committed(), store.log.view().last().index.0);
         let entry = encode::<C>(&C::Entry::new_membership(first.clone(), members))?;
         store.record.floor = Some(first.clone());
+        store.gate.lock().stored.floor = Some(first.clone());
         store.record.is_replaced = false;
         store.write_vote(VoteOf::<C>::from_leader_id(leader, false)).await?;
         store.durably(|log| log.append(vec![entry])).await?;
         store.note_reached(&first);
+        store.gate.lock().stored.history.add(pair::<C>(&first));
         Ok(store)
     }
 
@@ -132,7 +141,8 @@ impl<C: RaftTypeConfig> LogStore<C> {
         let (dir, runtime_dir) = (config.dir.clone(), config.runtime_dir.clone());
         let has_run = id.as_ref().map(|id| Sign::has_run(disk.clone(), &config, id));
         let found = start.examine(disk.clone(), config)?;
-        let unconfirmed = Sign::unconfirmed(disk, &runtime_dir, found.log_id().unwrap_or_default());
+        let unconfirmed =
+            Sign::unconfirmed(disk.clone(), &runtime_dir, found.log_id().unwrap_or_default());
         if let Some(has_run) = has_run.as_ref().filter(|it| found.fresh && it.is_there()) {
             return Err(Error::HasRun { sign: has_run.path.clone() });
         }
@@ -151,60 +161,73 @@ impl<C: RaftTypeConfig> LogStore<C> {
         }
         if found.is_salvaged {
             record.floor = None;
+            record.committed = None;
         }
         if let Verdict::PossiblyLost { exact_mark, .. } = found.verdict {
             record.doubt(exact_mark);
         }
 
-        if matches!(start, Start::New | Start::AcceptLoss) {
-            unconfirmed.remove();
-        } else if !found.is_vouched_for || start == Start::Moved {
+        let mut confirmation = Confirmation::at_open(start, &found, !unconfirmed.is_there(), disk);
+        if start == Start::New {
+            // Only `HasRun` tells an emptied member from a new one.
+            confirmation.confirm();
+        } else if !confirmation.is_confirmed() {
             unconfirmed.leave()?;
         }
-        // A runtime directory that vouches for the copy is the original's too, and will refuse that.
-        if start == Start::Moved && !found.is_vouched_for {
-            record.move_term = moves::announcing_term(record.term()).unwrap_or(0);
-        }
-        let verdict = found.verdict.clone();
+        let (verdict, marked) = (found.verdict.clone(), found.commit);
         let log = MemberLog::accept(found, record.encode().map_err(|_| undecodable())?, || {})?;
         // A member that cannot leave this sign is no worse off than after a reboot, so it starts anyway.
         _ = has_run.map(|it| it.leave());
         let vote = Arc::new(Mutex::new(record.vote.clone()));
         let reader = LogReader { view: log.view().clone(), vote };
         let (doubt_over, over) = watch::channel(record.floor.is_none());
-        let vote = record.vote.as_ref().map(|it| it.leader_id().clone());
-        let durable = record.purged.clone();
-        let reached = durable.clone();
-        let gate = Gate::new(
-            start,
-            record.move_term,
-            unconfirmed,
-            Stored { reached, durable, durable_vote: vote.clone(), vote },
-            over.clone(),
-        );
-        record.succession.as_ref().inspect(|&it| gate.succeed(it.clone()));
-        let mut store =
-            Self { log, verdict, record, salvaged_from: None, reader, doubt_over, gate };
+        let mut admission =
+            Admission::new(stored(&record), log.handle().clone(), confirmation, unconfirmed);
+        admission.succession.clone_from(&record.succession);
+        let (gate, commit_mark) = (Gate::new(admission), CommitMark::default());
+        let mut store = Self {
+            log,
+            verdict,
+            record,
+            salvaged_from: None,
+            reader,
+            doubt_over,
+            gate,
+            commit_mark,
+        };
         store.drop_purged()?;
-
-        let base = store.log.view().base();
-        if base > store.record.purged.as_ref().map(|id| place(id.index())).unwrap_or_default()
-            && let Some(first) =
-                store.log.view().entries(base.index + 1, base.index + 1, 0)?.first()
-        {
-            store.salvaged_from = Some(earliest_known_id::<C>(&decode::<C>(first)?));
-        }
-
-        let last = store.log.view().last().index;
-        if let Some(entry) = store.log.view().entries(last, last, 0)?.first() {
-            let id = decode::<C>(entry)?.log_id();
-            store.note_reached(&id);
-            store.gate.note(|it| it.durable = it.durable.take().max(Some(id)));
-        }
+        store.take_stock(marked)?;
         Ok(match store.record.floor.clone() {
             None => Opened::Sound(store),
             Some(floor) => Opened::InDoubt(store, Doubt { floor, over }),
         })
+    }
+
+    /// Reads what only the entries say. `marked` is the commit that the open has found, and erased.
+    fn take_stock(&mut self, marked: Option<Position>) -> Result<()> {
+        let view = self.log.view().clone();
+        let base = view.base();
+        if base > self.record.purged.as_ref().map(|id| place(id.index())).unwrap_or_default()
+            && let Some(first) = view.entries(base.index + 1, base.index + 1, 0)?.first()
+        {
+            self.salvaged_from = Some(earliest_known_id::<C>(&decode::<C>(first)?));
+        }
+        let last = view.last().index;
+        let Some(entry) = view.entries(last, last, 0)?.pop() else { return Ok(()) };
+        let id = decode::<C>(&entry)?.log_id();
+        self.note_reached(&id);
+        {
+            let stored = &mut self.gate.lock().stored;
+            // A corrupt old entry stops only a member that needs it.
+            let history = read_history::<C>(&view);
+            stored
+                .history
+                .extend(&history.unwrap_or_else(|_| History::from_ends([pair::<C>(&id)])));
+            stored.note_durable(Some(id));
+            let marked = marked.and_then(|it| stored.history.entry(it.index.0.checked_sub(1)?));
+            stored.note_committed(marked.map(|(term, index)| LogIdOf::<C>::new(term, index)));
+        }
+        self.save_commit().map_err(|cause| Error::Undecodable { what: cause.to_string() })
     }
 
     /// What the host puts between its network and its `Raft`.
@@ -230,10 +253,28 @@ impl<C: RaftTypeConfig> LogStore<C> {
     /// Ends the doubt once the log is submitted that far. It need not be durable yet: the next save
     /// of a vote, which also records the end, will be behind it.
     fn note_reached(&mut self, id: &LogIdOf<C>) {
-        self.gate.note(|it| it.reached = it.reached.take().max(Some(id.clone())));
+        let stored = &mut self.gate.lock().stored;
+        stored.reached = stored.reached.take().max(Some(id.clone()));
         if self.record.floor.take_if(|floor| *id >= *floor).is_some() {
+            stored.floor = None;
             self.doubt_over.send_replace(true);
         }
+    }
+
+    /// Submits the record, with the latest commit.
+    fn save(&mut self) -> io::Result<Ticket> {
+        self.record.committed.clone_from(&self.gate.lock().stored.committed);
+        self.log.save(self.record.encode()?).map_err(io::Error::other)
+    }
+
+    fn save_commit(&mut self) -> io::Result<()> {
+        let is_saved = self.gate.lock().stored.committed == self.record.committed;
+        if is_saved { Ok(()) } else { self.save().map(drop) }
+    }
+
+    async fn save_durably(&mut self) -> io::Result<()> {
+        let ticket = self.save()?;
+        self.log.handle().durable(ticket).await.map_err(io::Error::other)
     }
 
     fn drop_purged(&mut self) -> tidemark_log::Result<()> {
@@ -245,16 +286,12 @@ impl<C: RaftTypeConfig> LogStore<C> {
     }
 
     async fn write_vote(&mut self, vote: VoteOf<C>) -> io::Result<()> {
-        if self.gate.is_open() {
-            self.record.move_term = 0;
-        }
         self.record.vote = Some(vote.clone());
         let leader = vote.leader_id().clone();
         *self.reader.vote.lock() = Some(vote);
-        self.gate.note(|it| it.vote = Some(leader.clone()));
-        let meta = self.record.encode()?;
-        self.durably(|log| log.save(meta)).await?;
-        self.gate.note(|it| it.durable_vote = Some(leader));
+        self.gate.lock().stored.vote = Some(leader.clone());
+        self.save_durably().await?;
+        self.gate.lock().stored.durable_vote = Some(leader);
         Ok(())
     }
 
@@ -264,6 +301,32 @@ impl<C: RaftTypeConfig> LogStore<C> {
     ) -> io::Result<()> {
         let ticket = submit(&mut self.log).map_err(io::Error::other)?;
         self.log.handle().durable(ticket).await.map_err(io::Error::other)
+    }
+}
+
+/// What the record says by itself.
+fn stored<C: RaftTypeConfig>(record: &Record<C>) -> Stored<C> {
+    let vote = record.vote.as_ref().map(|it| it.leader_id().clone());
+    let mut history = History::from_ends(record.history.clone());
+    if let Some(purged) = &record.purged {
+        history.skip_to(pair::<C>(purged), &History::default());
+    }
+    Stored {
+        reached: record.purged.clone(),
+        durable: record.purged.clone(),
+        floor: record.floor.clone(),
+        durable_vote: vote.clone(),
+        vote,
+        history,
+        committed: record.purged.clone().max(record.committed.clone()),
+        is_replaced: false,
+    }
+}
+
+impl<C: RaftTypeConfig> Drop for LogStore<C> {
+    /// A clean close erases the commit in the ack mark.
+    fn drop(&mut self) {
+        _ = self.save_commit();
     }
 }
 
@@ -287,20 +350,28 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
         if let Err(replaced) = generation::check(self.record.term(), term_of::<C>(vote)) {
             // If a restart forgot this, the old majority would serve beside its successor.
             self.record.is_replaced = true;
-            let meta = self.record.encode()?;
-            self.durably(|log| log.save(meta)).await?;
+            self.save_durably().await?;
+            self.gate.lock().stored.is_replaced = true;
             return Err(io::Error::other(replaced));
         }
-        // A committed vote only follows a leader that others have elected.
-        if self.record.floor.is_some() && !vote.is_committed() {
-            return Err(io::Error::other(format!(
-                "refusing to vote for {vote}, because acknowledged entries may be lost: the host \
-                 must keep this member out of elections until its doubt is over"
-            )));
-        }
-        self.gate.check_vote(vote)?;
+        self.gate.lock().check_vote(vote)?;
         self.record.succession = None;
         self.write_vote(vote.clone()).await
+    }
+
+    /// Only the gate learns it again after a restart, so that the log's quick open stays quick.
+    async fn save_committed(&mut self, committed: Option<LogIdOf<C>>) -> io::Result<()> {
+        let stored = &mut self.gate.lock().stored;
+        stored.note_committed(committed);
+        let [committed, durable] =
+            [&stored.committed, &stored.durable].map(LogIdOptionExt::next_index);
+        self.commit_mark.raise::<C>(self.log.handle(), Index(committed.min(durable)));
+        Ok(())
+    }
+
+    /// `Raft::new` calls this, so a host without a gate fails at its first start and not after a reboot.
+    async fn read_committed(&mut self) -> io::Result<Option<LogIdOf<C>>> {
+        self.gate.lock().check_attended().map(|()| None)
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<C>) -> io::Result<()>
@@ -308,10 +379,11 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
         I: IntoIterator<Item = C::Entry> + OptionalSend,
         I::IntoIter: OptionalSend,
     {
-        let (mut encoded, mut last_id) = (Vec::new(), None);
+        self.gate.lock().check_takes_part()?;
+        let (mut encoded, mut pairs, mut last_id) = (Vec::new(), Vec::new(), None);
         for entry in entries {
             encoded.push(encode::<C>(&entry)?);
-            last_id = Some(entry.log_id());
+            pairs.push(pair::<C>(last_id.insert(entry.log_id())));
         }
         // A log that has never held anything may begin anywhere.
         if self.log.view().last().index == Index(0)
@@ -322,9 +394,10 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
         self.log.handle().room().await.map_err(io::Error::other)?;
         last_id.as_ref().inspect(|id| self.note_reached(id));
         let ticket = self.log.append(encoded).map_err(io::Error::other)?;
+        self.gate.lock().stored.note_appended(pairs);
         let (gate, durable) = (self.gate.clone(), last_id.clone());
         let complete = move |outcome: tidemark_log::Result<()>| {
-            gate.note(|it| it.durable = it.durable.take().max(durable.filter(|_| outcome.is_ok())));
+            gate.lock().stored.note_durable(durable.filter(|_| outcome.is_ok()));
             callback.io_completed(outcome.map_err(io::Error::other));
         };
         self.log.handle().on_durable(ticket, complete);
@@ -336,17 +409,24 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
         let view = self.log.view();
         let kept = last_log_id.map_or(Index(0), |id| place(id.index()).index);
         let from = kept.clamp(view.base().index, view.last().index) + 1;
+        self.gate.lock().stored.note_truncated(from.0 - 1);
         self.durably(|log| log.truncate_suffix(from)).await
     }
 
     /// It does not wait for a sync: if a crash undoes a purge, openraft repeats it.
     async fn purge(&mut self, log_id: LogIdOf<C>) -> io::Result<()> {
         self.note_reached(&log_id);
-        // A durable snapshot has these entries.
-        self.gate.note(|it| it.durable = it.durable.take().max(Some(log_id.clone())));
+        if Some(&log_id) > self.record.purged.as_ref() {
+            let Admission { stored, senders_history, .. } = &mut *self.gate.lock();
+            // A durable snapshot has these entries.
+            stored.note_durable(Some(log_id.clone()));
+            stored.note_committed(Some(log_id.clone()));
+            stored.history.skip_to(pair::<C>(&log_id), senders_history);
+            self.record.history = stored.history.through(log_id.index()).ends().to_vec();
+        }
         self.salvaged_from.take_if(|first| first.index() <= log_id.index().saturating_add(1));
         self.record.purged = self.record.purged.take().max(Some(log_id));
-        let meta = self.record.encode()?;
-        self.log.save(meta).and_then(|_| self.drop_purged()).map_err(io::Error::other)
+        self.save()?;
+        self.drop_purged().map_err(io::Error::other)
     }
 }

@@ -1,7 +1,4 @@
-//! Lets a member that has accepted a loss find out that another has done so before it.
-//!
-//! A and B both accept a loss. Each has removed the other, so openraft would never connect them, and both would sell
-//! the same slot.
+//! What a member that has accepted a loss needs for its [claim](tidemark_log_member::Claim).
 
 use std::collections::BTreeMap;
 
@@ -10,10 +7,8 @@ use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::vote::RaftLeaderId;
 use openraft::{RaftTypeConfig, StorageHelper};
 use serde::{Deserialize, Serialize};
-use tidemark_log_member::generation;
 
 use crate::term::term_of_leader;
-use crate::testimony::Testimony;
 
 /// What a member knew of its old cluster when it accepted a loss.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,9 +45,7 @@ impl<C: RaftTypeConfig> Succession<C> {
         leader.chain(nodes).collect()
     }
 
-    /// Whether this old member has left the old cluster for another than the one that has reached `own_term`.
-    pub fn is_rival(&self, own_term: u64, testimony: &Testimony<C>) -> bool {
-        let old_term = term_of_leader::<C>(self.old_leader.as_ref());
-        generation::is_later(testimony.term(), old_term) && testimony.term() != own_term
+    pub fn old_term(&self) -> u64 {
+        term_of_leader::<C>(self.old_leader.as_ref())
     }
 }

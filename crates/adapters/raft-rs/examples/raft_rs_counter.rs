@@ -7,6 +7,8 @@
 //! next run refuses to start. Then replace that member by a new one:
 //!
 //!     cargo run --release --example raft_rs_counter -- /tmp/counter replace 2
+//!
+//! A run that begins over 30 s after the last one counts as a reboot, so its members first sit out.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -24,6 +26,8 @@ use tidemark_log_raft_rs::{Config, Node, RealDisk, Settings, Start, slog};
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 const USAGE: &str = "usage: raft_rs_counter DIR [new | replace ID]";
+/// It must be in memory. In production it belongs under /run.
+const RUNTIME_DIR: &str = "/dev/shm/raft-rs-counter";
 const FOUNDERS: [u64; 3] = [1, 2, 3];
 const TICK: Duration = Duration::from_millis(50);
 
@@ -53,7 +57,7 @@ fn run() -> Result<u64> {
         [root, "replace", id] => (root, Command::Replace(id.parse().map_err(|_| USAGE)?)),
         _ => return Err(USAGE.into()),
     };
-    add_ten(Path::new(root), command)
+    add_ten(Path::new(root), Path::new(RUNTIME_DIR), command)
 }
 
 struct Member {
@@ -63,14 +67,12 @@ struct Member {
 
 impl Member {
     fn open(
-        root: &Path,
+        config: Config,
         id: u64,
         start: Start,
         vouches: bool,
         wake: mpsc::Sender<()>,
     ) -> Result<Self> {
-        // In production the runtime directory belongs under /run.
-        let config = Config::new(root.join(id.to_string()), root.join("run"));
         let settings = Settings::new(raft::Config::new(id), ConfState::from((FOUNDERS, [])));
         let settings = if vouches { settings.vouch_for_disk() } else { settings };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -78,6 +80,9 @@ impl Member {
         let node = Node::open(Arc::new(RealDisk), config, start, settings, &logger, wake)?;
         if let Some(mark) = node.doubt() {
             eprintln!("member {id} may have lost entries, and must catch up to {mark}");
+        }
+        if let Some(awaited) = node.awaited().filter(|_| start != Start::New) {
+            eprintln!("member {id}: {awaited}");
         }
         Ok(Self { node, counter: 0 })
     }
@@ -129,7 +134,7 @@ impl Member {
     }
 }
 
-fn add_ten(root: &Path, command: Command) -> Result<u64> {
+fn add_ten(root: &Path, runtime_dir: &Path, command: Command) -> Result<u64> {
     // This file stands for the operator's list of machines to start.
     let roster = root.join("members");
     let listed = std::fs::read_to_string(&roster).unwrap_or_else(|_| "1 2 3".into());
@@ -147,7 +152,8 @@ fn add_ten(root: &Path, command: Command) -> Result<u64> {
         let start = if is_new { Start::New } else { Start::Restart };
         // Two rebooted members of three are not enough, unless the operator vouches for their disks.
         let vouches = matches!(command, Command::Replace(_));
-        members.insert(id, Member::open(root, id, start, vouches, wake.clone())?);
+        let config = Config::new(root.join(id.to_string()), runtime_dir);
+        members.insert(id, Member::open(config, id, start, vouches, wake.clone())?);
     }
     std::fs::write(roster, ids.iter().map(u64::to_string).collect::<Vec<_>>().join(" "))?;
 
@@ -201,13 +207,14 @@ fn deliver(members: &mut BTreeMap<u64, Member>, message: Message) -> Result<()> 
 
 #[test]
 fn counter_survives_a_restart_and_the_replacement_of_a_member() {
-    let root = tempfile::tempdir().unwrap();
-    assert_eq!(add_ten(root.path(), Command::New).unwrap(), 10);
-    assert_eq!(add_ten(root.path(), Command::Restart).unwrap(), 20);
+    let (root, run) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let add_ten = |command| add_ten(root.path(), run.path(), command);
+    assert_eq!(add_ten(Command::New).unwrap(), 10);
+    assert_eq!(add_ten(Command::Restart).unwrap(), 20);
 
     std::fs::remove_dir_all(root.path().join("2")).unwrap();
-    let refusal = add_ten(root.path(), Command::Restart).unwrap_err().to_string();
+    let refusal = add_ten(Command::Restart).unwrap_err().to_string();
     assert!(refusal.contains("holds no log"), "{refusal}");
-    assert_eq!(add_ten(root.path(), Command::Replace(2)).unwrap(), 30);
-    assert_eq!(add_ten(root.path(), Command::Restart).unwrap(), 40);
+    assert_eq!(add_ten(Command::Replace(2)).unwrap(), 30);
+    assert_eq!(add_ten(Command::Restart).unwrap(), 40);
 }

@@ -14,8 +14,8 @@
 //!
 //! If too many are in doubt to elect anyone, see [`Start::AcceptLoss`]. It begins a new cluster, whose
 //! first entries remove every other member. They reach the host as `ConfChange`s without a context.
-//! Until it stops, the node also sends those members a message now and then. Deliver it if you still can:
-//! it stops them, even one that has accepted a loss too.
+//! The node sends those members a message now and then, which stops them. It leads once each has answered, or is named
+//! in [`Settings::fence`].
 //!
 //! # If the disk is empty or a copy
 //!
@@ -25,10 +25,15 @@
 //!
 //! # After a reboot
 //!
-//! A disk that was rolled back then looks like an honest one. So a member that is new or has rebooted
-//! [is unconfirmed](Node::is_confirmed) until it has caught up, and a majority that needs it needs one
-//! voter more. That includes a cluster's first election, and the one after a [`Start::Moved`]. If that voter is
-//! gone for good, see [`Settings::vouch_for_disk`].
+//! A disk that was rolled back then looks like an honest one. So a member that has rebooted, moved, or been stopped
+//! for longer than the [`LEASE`] first [sits out](SIT_OUT). Like a new one, it [is unconfirmed](Node::is_confirmed) until
+//! it has caught up, and a majority that needs it needs one voter more. If that voter is gone for good, or the member
+//! is the only one, see [`Settings::vouch_for_disk`]. [`Node::awaited`] says what the member waits for.
+//!
+//! # If other members have lost entries
+//!
+//! A member whose leader lacks an entry that it knows to be committed stops with [`Error::Diverged`], and keeps that
+//! entry. For this, a snapshot's message must arrive with its `entries`.
 //!
 //! # Limits
 //!
@@ -42,8 +47,8 @@
 #![allow(clippy::useless_conversion)]
 
 mod announcement;
+mod divergence;
 mod entry;
-mod heirs;
 mod members;
 mod node;
 mod record;
@@ -59,4 +64,4 @@ pub use settings::Settings;
 pub use slog;
 pub use store::Store;
 pub use tidemark_log::{self, Bytes, Config, Disk, Log, Position, RealDisk, Stats, Verdict};
-pub use tidemark_log_member::{Error, Result, Start};
+pub use tidemark_log_member::{Awaited, Error, LEASE, Result, SIT_OUT, Start};

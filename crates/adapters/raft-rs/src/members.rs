@@ -44,16 +44,14 @@ impl Members {
         next.iter().copied().filter(|id| !voters.contains(id) && !outgoing.contains(id))
     }
 
-    /// If `id` is the only voter: whoever may have become a voter since.
-    pub fn heirs_of(&self, id: u64) -> BTreeSet<u64> {
-        let is_alone = self.is_majority(&[id].into());
-        let others = self.applied.learners.iter().chain(&self.next_voters).copied();
-        others.filter(|other| is_alone && *other != id).collect()
+    /// Whether raft-rs would let `id` elect itself.
+    pub fn is_sole_voter(&self, id: u64) -> bool {
+        self.applied.voters.contains(&id) && self.is_majority(&[id].into())
     }
 
     /// Whether an election may come to need a member that does not know itself as a voter.
-    pub fn may_need_a_learner(&self, leader: u64) -> bool {
-        !(self.next_voters.is_empty() && self.heirs_of(leader).is_empty())
+    pub fn may_need_a_learner(&self) -> bool {
+        !self.next_voters.is_empty()
     }
 
     /// Whether raft-rs would be content with the members that have `agreed`.

@@ -4,7 +4,7 @@
 //! In elections, a node counts as still having every entry that it may have acknowledged: it votes
 //! for no log below its floor, its own included. So a committed entry stays on every majority.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -12,13 +12,13 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType, Snapshot};
 use raft::{RawNode, ReadState, Ready, StateRole};
 use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
-use tidemark_log_member::{generation, moves};
+use tidemark_log_member::{Awaited, Claim, Contradiction, generation};
 
 use crate::announcement::Announcement;
 use crate::members::Members;
 use crate::record::Standing;
 use crate::unconfirmed::{self, Gate};
-use crate::{Error, Result, Settings, Start, Store};
+use crate::{Error, Result, Settings, Start, Store, divergence};
 
 /// The most that one poll hands out, unless a single entry is larger.
 const COMMITTED_BYTES_MAX: u64 = 16 << 20;
@@ -46,7 +46,11 @@ pub struct Node {
     withheld: Option<(Ticket, Output)>,
     /// It has heard from a cluster that has replaced its own.
     is_replaced: bool,
+    /// What a leader has sent that contradicts a commit. Every poll reports it.
+    contradiction: Option<Contradiction>,
     announcements: Vec<Message>,
+    /// The old members that are fenced or have given way, if this one has accepted a loss.
+    out_of_the_way: BTreeSet<u64>,
     ticks: usize,
     gate: Gate,
     /// Marks this start's answers while the member is unconfirmed. It is never 0.
@@ -122,7 +126,9 @@ impl Node {
             deferred_snapshot: None,
             withheld,
             is_replaced: false,
+            contradiction: None,
             announcements: Vec::new(),
+            out_of_the_way: settings.fenced.into_iter().collect(),
             ticks: 0,
             gate: Gate::default(),
             tag,
@@ -140,10 +146,19 @@ impl Node {
         (position(log.last_term(), log.last_index()) < floor).then_some(floor)
     }
 
-    /// Whether this member has caught up with a leader since it was new, rebooted or learnt of a move. Until
-    /// then, a majority that needs it needs one voter more: three of three, or four of five.
+    /// Whether this member has caught up with a leader since it was new, rebooted, moved or long stopped.
+    /// Until then, a majority that needs it needs one voter more: three of three, or four of five.
     pub fn is_confirmed(&self) -> bool {
         self.store().record.standing == Standing::Confirmed
+    }
+
+    /// What this member waits for before it takes a full part, for the host's own log.
+    pub fn awaited(&self) -> Option<Awaited<u64>> {
+        let old_members = self.awaited_old_members();
+        if !old_members.is_empty() && !self.store().confirmation.is_sitting_out() {
+            return Some(Awaited::OldMembers(old_members));
+        }
+        self.store().confirmation.awaited(Members::of(&self.raft).is_sole_voter(self.raft.id))
     }
 
     /// Whether something submitted is not yet durable, so that the host is going to be woken.
@@ -153,13 +168,12 @@ impl Node {
 
     /// As `RawNode::tick`.
     pub fn tick(&mut self) {
+        self.raw.mut_store().advance_confirmation();
         self.ticks += 1;
         if self.ticks.is_multiple_of(self.raft.election_timeout()) {
             self.announce();
         }
-        if !self.is_confirmed() {
-            self.gate.ask_heirs(&mut self.raw.raft);
-        }
+        self.raw.mut_store().flush_commit();
         self.step_down_unless_voter();
         if self.raft.state == StateRole::Leader || self.may_campaign() {
             self.raw.tick();
@@ -170,35 +184,31 @@ impl Node {
     }
 
     /// As `RawNode::campaign`. It does nothing while the node is in doubt, is no voter, has entries
-    /// to persist, has old ones to apply, or is an unconfirmed sole voter that has yet to hear from its
-    /// learners. [`tick`](Self::tick) campaigns once that has passed.
+    /// to persist, has old ones to apply, or [awaits](Self::awaited) anything but the other
+    /// voters. [`tick`](Self::tick) campaigns once that has passed.
     pub fn campaign(&mut self) -> raft::Result<()> {
+        self.raw.mut_store().advance_confirmation();
         if self.may_campaign() { self.raw.campaign() } else { Ok(()) }
     }
 
     /// As `RawNode::step`.
     pub fn step(&mut self, message: Message) -> raft::Result<()> {
+        self.raw.mut_store().advance_confirmation();
         self.step_down_unless_voter();
-        if let Some(other) = Announcement::in_message(&message) {
+        if let Some(announcement) = Announcement::in_message(&message) {
             // This member may have joined the sender's own cluster, at the address of an old member.
-            if message.to != self.raft.id {
-                return Ok(());
+            if message.to == self.raft.id {
+                self.hear_announcement(message.from, announcement);
             }
-            let own = self.announcement(other.old_term);
-            let reaction = own.react_to(other);
-            self.is_replaced |= reaction.stops;
-            let answer = own.to_message(self.raft.id, message.from);
-            self.announcements.extend(reaction.answers.then_some(answer));
             return Ok(());
         }
         self.is_replaced |= generation::check(self.raft.term, message.term).is_err();
-        if self.is_replaced {
+        if self.is_replaced || self.contradiction.is_some() || self.abstains() {
             return Ok(());
         }
-        if self.shows_move(&message) {
-            // It is saved together with the new term.
-            self.raw.mut_store().record.standing = Standing::Unconfirmed;
-            self.confirmed_at = None;
+        self.contradiction = divergence::find(&self.raft, &message);
+        if self.contradiction.is_some() {
+            return Ok(());
         }
         let own_tag = if self.is_confirmed() { 0 } else { self.tag };
         let mut outcome = Ok(());
@@ -206,18 +216,39 @@ impl Node {
             outcome = self.step_admitted(admitted);
         }
         self.gate.follow(&self.raw.raft);
-        crate::heirs::concede(&mut self.raw.raft);
         outcome
     }
 
-    /// Whether this message raises the term past a [move](moves), which may have been this member's own.
-    fn shows_move(&self, message: &Message) -> bool {
-        let is_only_proposed = match message.get_msg_type() {
-            MessageType::MsgRequestPreVote => true,
-            MessageType::MsgRequestPreVoteResponse => !message.reject,
-            _ => false,
-        };
-        !is_only_proposed && moves::may_have_missed_one(self.raft.term, message.term)
+    fn hear_announcement(&mut self, from: u64, announcement: Announcement) {
+        match announcement {
+            Announcement::GivesWayTo(claim) => {
+                self.out_of_the_way.extend((claim.term == self.raft.term).then_some(from));
+            }
+            Announcement::Claim(other) => {
+                let own = self.claim(other.old_term);
+                let reaction = own.react_to(other);
+                self.is_replaced |= reaction.stops;
+                let answer = if reaction.objects {
+                    Announcement::Claim(own)
+                } else {
+                    Announcement::GivesWayTo(other)
+                };
+                self.announcements.push(answer.to_message(self.raft.id, from));
+            }
+        }
+    }
+
+    /// Whom a member that has accepted a loss must hear from before its first campaign.
+    fn awaited_old_members(&self) -> Vec<u64> {
+        let pending =
+            self.store().succession.iter().filter(|_| generation::is_first_term(self.raft.term));
+        let old_members = pending.flat_map(|it| &it.old_members);
+        old_members.copied().filter(|id| !self.out_of_the_way.contains(id)).collect()
+    }
+
+    /// Whether the member neither campaigns nor passes any message on to raft-rs.
+    fn abstains(&self) -> bool {
+        self.store().confirmation.is_sitting_out() || !self.awaited_old_members().is_empty()
     }
 
     fn step_admitted(&mut self, mut message: Message) -> raft::Result<()> {
@@ -234,6 +265,9 @@ impl Node {
             MessageType::MsgSnapshot if self.applied < self.handed_out => {
                 self.deferred_snapshot = Some(message);
                 return Ok(());
+            }
+            MessageType::MsgSnapshot => {
+                self.raw.mut_store().senders_history = divergence::history_in(&message);
             }
             MessageType::MsgTimeoutNow if !self.may_campaign() => return Ok(()),
             // It would skip the pre-vote, which keeps it from leading a term again that it has forgotten.
@@ -298,6 +332,9 @@ impl Node {
         if self.is_replaced {
             return Err(Error::Replaced);
         }
+        if let Some(contradiction) = self.contradiction.clone() {
+            return Err(Error::Diverged(contradiction));
+        }
         self.step_down_unless_voter();
         self.raw.mut_store().check_reads()?;
         self.durable = self.store().durable_ticket()?;
@@ -310,19 +347,17 @@ impl Node {
             self.persisting.pop_front();
             self.raw.on_persist_ready(number);
         }
+        let durable_commit = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
+        self.raw.mut_store().note_commit(Index(durable_commit));
         let applied = self.applied.min(self.raft.raft_log.persisted);
         self.raw.advance_apply_to(applied.max(self.raft.raft_log.applied));
 
         let output = self.take_ready().map(|ready| self.handle_ready(ready)).transpose()?;
         let free = self.held.extract_if(.., |(ticket, _)| *ticket <= self.durable);
         let mut messages: Vec<_> = free.map(|(_, message)| message).collect();
-        // A request for votes counts on the vote for itself, which a beaten candidate gives up.
-        messages.retain(|it| {
-            it.get_msg_type() != MessageType::MsgRequestVote
-                || (it.term, it.from) == (self.raft.term, self.raft.vote)
-        });
         for message in &mut messages {
             self.gate.complete(message);
+            divergence::put_history(self.store(), message);
             if !self.is_confirmed() {
                 unconfirmed::put_tag(message, self.tag);
             }
@@ -387,10 +422,7 @@ impl Node {
     fn confirm_if_caught_up(&mut self) -> Result<()> {
         let has_caught_up = self.raft.state == StateRole::Leader
             || self.confirmed_at.is_some_and(|at| self.store().last() >= at);
-        if has_caught_up && !self.is_confirmed() {
-            self.raw.mut_store().save_confirmed()?;
-        }
-        Ok(())
+        self.raw.mut_store().save_confirmation(has_caught_up)
     }
 
     /// Until a member that has accepted a loss has applied their removal, the old members count as voters.
@@ -404,15 +436,17 @@ impl Node {
     }
 
     fn announce(&mut self) {
-        let Some(succession) = &self.raw.store().succession else { return };
-        let (own, id) = (self.announcement(succession.old_term), self.raft.id);
+        // An acceptance that was interrupted has begun no cluster.
+        let succession = self.raw.store().succession.as_ref().filter(|_| self.doubt().is_none());
+        let Some(succession) = succession else { return };
+        let (own, id) = (Announcement::Claim(self.claim(succession.old_term)), self.raft.id);
         self.announcements.extend(succession.old_members.iter().map(|&to| own.to_message(id, to)));
     }
 
-    fn announcement(&self, old_term: u64) -> Announcement {
+    fn claim(&self, old_term: u64) -> Claim {
         let (succession, last) = (&self.store().succession, self.raft.raft_log.last_index());
         let has_writes = succession.as_ref().is_none_or(|it| last > it.first_led);
-        Announcement { has_writes, term: self.raft.term, old_term }
+        Claim { has_writes, term: self.raft.term, old_term }
     }
 
     fn may_compact_to(&self, index: u64) -> bool {
@@ -429,8 +463,8 @@ impl Node {
         // A sole voter wins at once, and raft-rs panics unless a new leader's log is persisted.
         let is_persisted = log.persisted == log.last_index();
         let is_near = self.is_cheap_to_read(log.applied, log.committed);
-        let is_sure = self.doubt().is_none()
-            && (self.is_confirmed() || self.gate.awaited_heirs(&self.raft).is_empty());
+        let is_sure =
+            self.doubt().is_none() && matches!(self.awaited(), None | Some(Awaited::Voters));
         is_sure && self.raft.promotable() && has_snapshot && is_persisted && is_near
     }
 
@@ -494,7 +528,7 @@ impl Node {
         // sole voter: that wins before its vote is durable.
         // But a learner that an election needs must never have the longer log, since it cannot campaign.
         let (early, mut late) = (ready.take_messages(), ready.take_persisted_messages());
-        let waits = !early.is_empty() && Members::of(&self.raft).may_need_a_learner(self.raft.id);
+        let waits = !early.is_empty() && Members::of(&self.raft).may_need_a_learner();
         let ticket = |it: &Message| if waits && !it.entries.is_empty() { submitted } else { voted };
         self.held.extend(early.into_iter().map(|message| (ticket(&message), message)));
         unconfirmed::ask_future_voters(&self.raft, &mut late);

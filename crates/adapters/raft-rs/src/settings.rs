@@ -14,6 +14,7 @@ pub struct Settings {
     pub(crate) persisted_state: Option<SnapshotMetadata>,
     pub(crate) applies_later: bool,
     pub(crate) is_disk_vouched_for: bool,
+    pub(crate) fenced: Vec<u64>,
 }
 
 impl Settings {
@@ -27,6 +28,7 @@ impl Settings {
             persisted_state: None,
             applies_later: false,
             is_disk_vouched_for: false,
+            fenced: Vec::new(),
         }
     }
 
@@ -61,9 +63,17 @@ impl Settings {
     // Off by default, because a wrong word loses committed entries. It lets a bare majority serve after
     // a reboot. See journal/decisions/240-unconfirmed-members-under-raft-rs.md.
     /// For one start that an operator orders: this disk was not rolled back, restored or emptied, so
-    /// the member [is confirmed](crate::Node::is_confirmed) at once. If it has moved, its original must never start.
+    /// the member [is confirmed](crate::Node::is_confirmed) as soon as it has sat out. A host whose
+    /// cluster never has a second voter may say so at every start.
     pub fn vouch_for_disk(mut self) -> Self {
         self.is_disk_vouched_for = true;
+        self
+    }
+
+    /// For a member that has [accepted a loss](crate::Start::AcceptLoss), and has yet to lead: the
+    /// operator has made sure that these old members never start again, so it does not wait for them.
+    pub fn fence(mut self, ids: impl IntoIterator<Item = u64>) -> Self {
+        self.fenced.extend(ids);
         self
     }
 }

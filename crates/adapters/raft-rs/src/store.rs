@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use raft::eraftpb::{self, ConfChangeV2, ConfState, EntryType, Snapshot, SnapshotMetadata};
 use raft::{GetEntriesContext, RaftState, Ready, StorageError};
 use tidemark_log::{Config, Disk, Index, Position, Stats, Term, Ticket, Verdict};
-use tidemark_log_member::{MemberLog, generation, moves};
+use tidemark_log_member::{Confirmation, History, MemberLog, generation};
 
 use crate::announcement::Succession;
 use crate::record::{Record, Standing};
@@ -43,6 +43,13 @@ pub struct Store {
     snapshot_wanted: AtomicBool,
     /// The loss that the member announces. The record may forget it sooner.
     pub(crate) succession: Option<Succession>,
+    pub(crate) confirmation: Confirmation,
+    /// The history that came with the last snapshot.
+    pub(crate) senders_history: History<u64>,
+    /// The last durable entry that is known to be committed.
+    commit: Position,
+    /// Whether that has risen since the log was last asked to record it.
+    is_commit_new: bool,
 }
 
 impl Store {
@@ -92,7 +99,7 @@ impl Store {
     ) -> Result<Self> {
         let (dir, id) = (config.dir.clone(), settings.raft.id);
         let seed_nonce = (start == Start::AcceptLoss).then(|| disk.nonce());
-        let found = start.examine(disk, config)?;
+        let found = start.examine(disk.clone(), config)?;
         let mut record = Record { member: id, ..Record::default() };
         record.snapshot.mut_metadata().set_conf_state(settings.founders.clone());
         if !found.fresh {
@@ -103,14 +110,18 @@ impl Store {
             let (owner, id) = (record.member.to_string(), id.to_string());
             return Err(Error::OtherMember { dir, owner, id });
         }
-        if record.standing == Standing::Replaced {
-            if start != Start::AcceptLoss {
-                return Err(Error::Replaced);
-            }
-        } else if settings.is_disk_vouched_for {
-            record.standing = Standing::Confirmed;
-        } else if !found.is_vouched_for {
-            record.standing = Standing::Unconfirmed;
+        if record.standing == Standing::Replaced && start != Start::AcceptLoss {
+            return Err(Error::Replaced);
+        }
+        let was_confirmed = record.standing == Standing::Confirmed;
+        let mut confirmation = Confirmation::at_open(start, &found, was_confirmed, disk);
+        let founds_alone = start == Start::New && settings.founders.voters == [id];
+        if settings.is_disk_vouched_for || founds_alone {
+            confirmation.vouch();
+        }
+        // An accepted loss ends that standing together with its new term.
+        if record.standing != Standing::Replaced {
+            record.standing = Standing::of(&confirmation);
         }
         if found.is_salvaged {
             record.floor = Position::default();
@@ -133,14 +144,6 @@ impl Store {
             record.hard_state.term = origin.term;
             record.hard_state.vote = raft::INVALID_ID;
         }
-        // A runtime directory that vouches for the copy is the original's too, and will refuse that.
-        if start == Start::Moved
-            && !(found.is_vouched_for || settings.is_disk_vouched_for)
-            && let Some(term) = moves::announcing_term(record.hard_state.term)
-        {
-            record.hard_state.term = term;
-            record.hard_state.vote = raft::INVALID_ID;
-        }
         // What was applied is committed. A log that lacks it starts again after it.
         let holds_applied = found.terms.term(applied.index) == Some(applied.term);
         if !holds_applied && could_follow(found.terms.last(), applied) {
@@ -150,6 +153,12 @@ impl Store {
         // The saved commit index vouches for the log's own entries, so the state must not raise it.
         // If a power loss undid the reset and took the state, replaced entries would be applied.
         record.hard_state.commit = record.hard_state.commit.min(last.index.0);
+        if found.is_salvaged || start == Start::AcceptLoss {
+            // The operator has accepted that other entries take the place of committed ones.
+            record.history = record.history.through(record.snapshot_position().index.0);
+        } else if let Some(commit) = found.commit {
+            record.extend_history(&found.terms, commit.index.0);
+        }
         // The next entry will begin another term, so it is no write either.
         if let Some(succession) =
             record.succession.as_mut().filter(|it| it.first_led == last.index.0)
@@ -171,6 +180,10 @@ impl Store {
             read_error,
             snapshot_wanted,
             succession,
+            confirmation,
+            senders_history: History::default(),
+            commit: Position::default(),
+            is_commit_new: false,
         };
         let changed = store.record.last_change.index;
         if applied.index < changed && changed <= last.index {
@@ -197,19 +210,31 @@ impl Store {
                 seed.note(&entry::decode(entry)?)?;
             }
         }
-        let old_term = self.record.hard_state.term;
-        self.record.standing = Standing::Confirmed;
+        let entries = seed.entries(term, last.0);
+        let mut succession = Succession {
+            old_term: self.record.hard_state.term,
+            old_members: seed.others().collect(),
+            first_led: last.0 + entries.len() as u64 + 1,
+        };
+        // An acceptance is interrupted, and repeated. If the member took the first attempt for its old
+        // cluster, it would neither wait for a rival nor know one when it met it.
+        if let Some(pending) = self.succession.take().filter(|it| last.0 <= it.first_led) {
+            succession.old_term = pending.old_term;
+            succession.old_members.extend(pending.old_members);
+            succession.old_members.sort_unstable();
+            succession.old_members.dedup();
+        }
+        self.succession = Some(succession);
+        self.record.succession.clone_from(&self.succession);
+        self.record.standing = Standing::of(&self.confirmation);
         self.record.hard_state.term = term;
         self.record.hard_state.vote = self.record.member;
         self.record.floor = Position { term: Term(term), index: Index(u64::MAX) };
         self.save()?;
         self.log.handle().room().wait()?;
-        self.log.append(seed.entries(term, last.0).iter().map(entry::encode).collect())?;
+        self.log.append(entries.iter().map(entry::encode).collect())?;
         self.record.hard_state.commit = self.log.view().last().index.0;
         self.record.floor = Position::default();
-        let (old_members, first_led) = (seed.others().collect(), self.record.hard_state.commit + 1);
-        self.succession = Some(Succession { old_term, old_members, first_led });
-        self.record.succession.clone_from(&self.succession);
         self.save()?;
         Ok(self.log.handle().durable(self.submitted).wait()?)
     }
@@ -222,10 +247,40 @@ impl Store {
         }
     }
 
-    /// Records that this member has all that its disk may have forgotten, behind those entries.
-    pub(crate) fn save_confirmed(&mut self) -> Result<()> {
-        self.record.standing = Standing::Confirmed;
-        self.save()
+    /// Ends the sitting out in time.
+    pub(crate) fn advance_confirmation(&mut self) {
+        self.confirmation.advance(self.log.handle());
+    }
+
+    /// Records that the member is confirmed, if it now is, behind the entries that made it so.
+    pub(crate) fn save_confirmation(&mut self, has_caught_up: bool) -> Result<()> {
+        self.advance_confirmation();
+        if has_caught_up {
+            self.confirmation.confirm();
+        }
+        if self.confirmation.is_confirmed() && self.record.standing == Standing::Unconfirmed {
+            self.record.standing = Standing::Confirmed;
+            self.save()?;
+        }
+        Ok(())
+    }
+
+    /// Has the log's next ack mark record that the entries up to `index`, which are durable, are committed.
+    pub(crate) fn note_commit(&mut self, index: Index) {
+        if index > self.commit.index
+            && let Some(term) = self.log.view().term(index)
+        {
+            self.commit = Position { term, index };
+            self.is_commit_new = true;
+            self.log.handle().set_commit(self.commit);
+        }
+    }
+
+    /// Has the log record the commit even if no write follows. The next poll reports a log that has failed.
+    pub(crate) fn flush_commit(&mut self) {
+        if std::mem::take(&mut self.is_commit_new) {
+            _ = self.log.handle().sync();
+        }
     }
 
     /// Records durably that this member's cluster has been replaced.
@@ -260,6 +315,7 @@ impl Store {
         if installs {
             self.record.snapshot = ready.snapshot().clone();
             let snapshot = self.record.snapshot_position();
+            self.record.history.skip_to((snapshot.term.0, snapshot.index.0), &self.senders_history);
             let view = self.log.view();
             // Entries behind one that contradicts a snapshot can never commit.
             if view.term(snapshot.index) != Some(snapshot.term)
@@ -317,7 +373,8 @@ impl Store {
         if bytes > bytes_max {
             return Err(tidemark_log::Error::MetaTooLarge { bytes, bytes_max }.into());
         }
-        let record = Record { snapshot, ..self.record.clone() };
+        let mut record = Record { snapshot, ..self.record.clone() };
+        record.extend_history(&self.log.view().terms(), record.snapshot_position().index.0);
         self.log.save(record.encode())?;
         self.record = record;
         let through = self.record.snapshot_position().index.0.saturating_sub(kept);
@@ -328,6 +385,15 @@ impl Store {
     fn save(&mut self) -> Result<()> {
         self.submitted = self.log.save(self.record.encode())?;
         Ok(())
+    }
+}
+
+impl Drop for Store {
+    /// A clean close erases the commit in the ack mark.
+    fn drop(&mut self) {
+        if self.record.extend_history(&self.log.view().terms(), self.commit.index.0) {
+            _ = self.save();
+        }
     }
 }
 

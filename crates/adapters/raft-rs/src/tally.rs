@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb::Message;
-use raft::eraftpb::MessageType::{MsgRequestPreVote, MsgRequestVote};
+use raft::eraftpb::MessageType::MsgRequestVote;
 use raft::{Raft, StateRole};
 
 use crate::Store;
@@ -48,7 +48,7 @@ impl Tally {
         }
         self.is_recounting = true;
         for &to in self.granted.keys() {
-            raft.msgs.push(Message { context: RECOUNT.into(), ..request(raft, to) });
+            raft.msgs.push(recount(raft, to));
         }
         Vec::new()
     }
@@ -72,13 +72,12 @@ fn deciding_votes(
     votes.values().filter(|it| has_won && counted.contains(&it.from)).cloned().collect()
 }
 
-/// A candidate's request for a vote, or anybody else's for a pre-vote.
-pub(crate) fn request(raft: &Raft<Store>, to: u64) -> Message {
-    let is_candidate = raft.state == StateRole::Candidate;
-    let (from, term) = (raft.id, raft.term + u64::from(!is_candidate));
+/// Asks whether a vote for this candidate still stands.
+fn recount(raft: &Raft<Store>, to: u64) -> Message {
+    let (from, term, context) = (raft.id, raft.term, RECOUNT.into());
     let (index, log_term) = (raft.raft_log.last_index(), raft.raft_log.last_term());
-    let mut request = Message { from, to, term, index, log_term, ..Message::default() };
+    let mut request = Message { from, to, term, index, log_term, context, ..Message::default() };
     request.priority = raft.priority;
-    request.set_msg_type(if is_candidate { MsgRequestVote } else { MsgRequestPreVote });
+    request.set_msg_type(MsgRequestVote);
     request
 }

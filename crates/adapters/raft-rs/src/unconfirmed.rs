@@ -1,9 +1,9 @@
 //! Lets no election, commit or read rest on the word of one disk that may have gone back in time.
 //!
 //! After a reboot, a disk that was rolled back looks exactly like an honest one, and an emptied one like
-//! a new one. So a member is *unconfirmed* from a start at which the runtime directory does not vouch for
-//! its log, until it has caught up with a leader. Its answers count only once [enough](Members::is_enough) other
-//! voters have agreed, so that one of them would know whatever it has forgotten.
+//! a new one. So such a member is [unconfirmed](tidemark_log_member::Confirmation) until it has caught up with
+//! a leader. Its answers count only once [enough](Members::is_enough) other voters have agreed, so that one of
+//! them would know whatever it has forgotten.
 //!
 //! This needs no messages of its own, and uses fields that raft-rs ignores:
 //!
@@ -23,9 +23,9 @@ use raft::eraftpb::MessageType::{
 };
 use raft::{Raft, StateRole};
 
+use crate::Store;
 use crate::members::Members;
 use crate::tally::{FIRST_ANSWER, RECOUNT, Tally};
-use crate::{Store, heirs};
 
 /// Puts an unconfirmed member's tag on a message that others would count.
 pub(crate) fn put_tag(message: &mut Message, tag: i64) {
@@ -51,8 +51,6 @@ pub(crate) struct Gate {
     tally: Tally,
     /// The ids and tags of the unconfirmed voters whose votes have counted.
     electors: Vec<(u64, i64)>,
-    /// The [heirs](Self::ask_heirs) that have granted this sole voter a pre-vote.
-    content_heirs: BTreeSet<u64>,
     /// This leader's unconfirmed followers, by their ids and tags.
     suspects: BTreeMap<(u64, i64), Suspect>,
 }
@@ -86,19 +84,8 @@ impl Gate {
                 self.recounted_term = self.recounted_term.max(message.term);
                 vec![message]
             }
-            (_, MsgRequestPreVote) => {
-                let is_to_heir = message.context == heirs::QUESTION;
-                let mut request =
-                    if is_to_heir { heirs::consider(raft, message) } else { Some(message) };
-                if let Some(request) = request.take_if(|it| it.term == raft.term) {
-                    refuse_second_campaign(raft, request.from);
-                }
-                Vec::from_iter(request)
-            }
-            (StateRole::Follower, MsgRequestPreVoteResponse)
-                if !message.reject && message.term == raft.term + 1 =>
-            {
-                self.content_heirs.insert(message.from);
+            (_, MsgRequestPreVote) if message.term == raft.term => {
+                refuse_second_campaign(raft, message.from);
                 Vec::new()
             }
             // raft-rs counts a granted pre-vote of any later term.
@@ -148,20 +135,6 @@ impl Gate {
             let index = raft.raft_log.last_index();
             let electors = before.electors.into_iter();
             self.suspects.extend(electors.map(|key| (key, Suspect::CatchingUp { index })));
-        }
-    }
-
-    /// Whom an unconfirmed sole voter has yet to hear from, before it may elect itself.
-    ///
-    /// A promotes its learners B and C, and they commit a sale. A then boots on a snapshot from before
-    /// the promotions, and would sell that slot again by itself.
-    pub fn awaited_heirs(&self, raft: &Raft<Store>) -> BTreeSet<u64> {
-        &Members::of(raft).heirs_of(raft.id) - &self.content_heirs
-    }
-
-    pub fn ask_heirs(&self, raft: &mut Raft<Store>) {
-        for to in self.awaited_heirs(raft) {
-            raft.msgs.push(heirs::question(raft, to));
         }
     }
 
@@ -238,8 +211,7 @@ fn refuse_second_campaign(raft: &mut Raft<Store>, to: u64) {
 /// Copies one of these requests for a vote to each member that only the next membership makes a voter.
 pub(crate) fn ask_future_voters(raft: &Raft<Store>, messages: &mut Vec<Message>) {
     let is_request = |it: &&Message| {
-        matches!(it.get_msg_type(), MsgRequestVote | MsgRequestPreVote)
-            && ![RECOUNT, heirs::QUESTION].contains(&&it.context[..])
+        matches!(it.get_msg_type(), MsgRequestVote | MsgRequestPreVote) && it.context != RECOUNT
     };
     if let Some(request) = messages.iter().rfind(is_request).cloned() {
         messages

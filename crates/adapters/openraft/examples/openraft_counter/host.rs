@@ -64,6 +64,8 @@ impl Cluster {
         );
         let member = Member { raft, gate, doubt };
         member.doubt.as_ref().inspect(|doubt| eprintln!("member {id}: {doubt}"));
+        // Duty 4: tell the operator what the member waits for.
+        member.gate.awaited().inspect(|awaited| eprintln!("member {id}: {awaited}"));
         self.0.lock().insert(id, member.clone());
         Ok(member)
     }
@@ -157,9 +159,7 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let raft = self
-            .member(|gate| gate.admits_leader(&request.vote, request.leader_commit.as_ref()))?
-            .raft;
+        let raft = self.member(|gate| gate.admits_append(&request))?.raft;
         Ok(raft.append_entries(request).await.map_err(Unreachable::from_string)?)
     }
 
@@ -170,7 +170,10 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let raft = self.member(|gate| gate.admits_leader(&vote, None))?.raft;
+        let gate = self.member(|_| true)?.gate;
+        let ask = |id, _, question| Link(self.0.clone(), id).testify(question);
+        let is_admitted = gate.admits_snapshot(&vote, &snapshot.meta, ask).await;
+        let raft = self.member(|_| is_admitted)?.raft;
         let installed = raft.install_full_snapshot(vote, snapshot).await;
         Ok(installed.map_err(Unreachable::from_string)?)
     }

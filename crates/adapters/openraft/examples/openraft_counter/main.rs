@@ -7,6 +7,8 @@
 //! next run refuses to start. Then replace that member by a new one:
 //!
 //!     cargo run --release --example openraft_counter -- /tmp/counter replace 2
+//!
+//! A run that begins over 30 s after the last one counts as a reboot, so its members first sit out.
 
 mod host;
 mod machine;
@@ -21,6 +23,8 @@ use openraft::BasicNode;
 use tidemark_log_openraft::{Config, RealDisk, Start};
 
 const USAGE: &str = "usage: openraft_counter DIR [new | replace ID]";
+/// It must be in memory. In production it belongs under /run.
+const RUNTIME_DIR: &str = "/dev/shm/openraft-counter";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Command {
@@ -49,10 +53,10 @@ async fn run() -> Result<u64, Box<dyn Error>> {
         [root, "replace", id] => (root, Command::Replace(id.parse().map_err(|_| USAGE)?)),
         _ => return Err(USAGE.into()),
     };
-    add_ten(Path::new(root), command).await
+    add_ten(Path::new(root), Path::new(RUNTIME_DIR), command).await
 }
 
-async fn add_ten(root: &Path, command: Command) -> Result<u64, Box<dyn Error>> {
+async fn add_ten(root: &Path, runtime_dir: &Path, command: Command) -> Result<u64, Box<dyn Error>> {
     // This file stands for the operator's list of machines to start.
     let roster = root.join("members");
     let listed = std::fs::read_to_string(&roster).unwrap_or_else(|_| "1 2 3".into());
@@ -64,8 +68,7 @@ async fn add_ten(root: &Path, command: Command) -> Result<u64, Box<dyn Error>> {
 
     let cluster = host::Cluster::default();
     for &id in &ids {
-        // In production the runtime directory belongs under /run.
-        let config = Config::new(root.join(id.to_string()), root.join("run"));
+        let config = Config::new(root.join(id.to_string()), runtime_dir);
         let is_new = command == Command::New || id == new_id;
         let start = if is_new { Start::New } else { Start::Restart };
         let member = cluster.start(id, (Arc::new(RealDisk), config), start).await?;
@@ -92,16 +95,18 @@ async fn add_ten(root: &Path, command: Command) -> Result<u64, Box<dyn Error>> {
 
 #[tokio::test]
 async fn counter_survives_a_restart() {
-    let root = tempfile::tempdir().unwrap();
-    let first = add_ten(root.path(), Command::New).await.unwrap();
-    assert!(first >= 10 && add_ten(root.path(), Command::Restart).await.unwrap() >= first + 10);
+    let (root, run) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let add_ten = |command| add_ten(root.path(), run.path(), command);
+    let first = add_ten(Command::New).await.unwrap();
+    assert!(first >= 10 && add_ten(Command::Restart).await.unwrap() >= first + 10);
 }
 
 #[tokio::test]
 async fn counter_survives_the_replacement_of_a_member() {
-    let root = tempfile::tempdir().unwrap();
-    let first = add_ten(root.path(), Command::New).await.unwrap();
+    let (root, run) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let add_ten = |command| add_ten(root.path(), run.path(), command);
+    let first = add_ten(Command::New).await.unwrap();
     std::fs::remove_dir_all(root.path().join("2")).unwrap();
-    add_ten(root.path(), Command::Replace(2)).await.unwrap();
-    assert!(add_ten(root.path(), Command::Restart).await.unwrap() >= first + 20);
+    add_ten(Command::Replace(2)).await.unwrap();
+    assert!(add_ten(Command::Restart).await.unwrap() >= first + 20);
 }

@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
 use openraft::storage::{RaftLogStorage, RaftStateMachine, Snapshot, SnapshotMeta};
 use openraft::{BasicNode, ChangeMembers, Membership, RaftLogReader, Vote};
 use tidemark_log::FaultDisk;
-use tidemark_log_openraft::{Error, LogStore, Opened, Start, Verdict};
+use tidemark_log_openraft::{Awaited, Error, LogStore, Opened, Start, Verdict};
 
 use crate::doubt::{killed_disk, rot_tail};
-use crate::host::{Cluster, Raft};
+use crate::host::{Cluster, Member, Raft};
 use crate::machine::{Machine, Types};
+use crate::old_disks::{Machines, until};
 use crate::{config, entry, new_disk, open, open_sound};
 
 async fn accept_loss(disk: &FaultDisk, machine: &mut Machine) -> LogStore<Types> {
@@ -21,7 +23,11 @@ async fn accept_loss(disk: &FaultDisk, machine: &mut Machine) -> LogStore<Types>
 
 /// The sum that member 2 shows once it leads alone.
 async fn sum_alone(store: LogStore<Types>, machine: Machine) -> u64 {
-    let raft = Raft::new(2, Arc::default(), Cluster::default(), store, machine).await.unwrap();
+    let gate = store.gate();
+    gate.fence([1, 3]);
+    let settings = Arc::new(gate.settings(openraft::Config::default()));
+    let raft = Raft::new(2, settings, Cluster::default(), store, machine).await.unwrap();
+    gate.run(raft.clone(), |_, _, _| async { None }).await.unwrap();
     raft.wait(None).current_leader(2, "leads").await.unwrap();
     let sum = raft.client_write(0).await.unwrap().data;
     raft.shutdown().await.unwrap();
@@ -33,7 +39,9 @@ async fn new_cluster_grows_and_an_old_member_that_returns_stops_with_the_last_co
     let (cluster, disks) = (Cluster::default(), [1, 2, 3].map(new_disk));
     let start = async |id: u64, start| {
         let disk = Arc::new(disks[id as usize - 1].clone());
-        cluster.start(id, (disk, config()), start).await.unwrap().raft
+        let member = cluster.start(id, (disk, config()), start).await.unwrap();
+        member.gate.fence([1]);
+        member.raft
     };
     start(1, Start::New).await;
     let founders = BTreeMap::from([1, 2].map(|id| (id, BasicNode::default())));
@@ -146,31 +154,71 @@ async fn opening_to_accept_a_loss_names_the_call_for_that() {
     assert!(refusal.to_string().contains("LogStore::accept_loss"), "{refusal}");
 }
 
-#[tokio::test]
-async fn of_two_members_that_accept_a_loss_and_can_meet_at_most_one_takes_writes() {
-    let (cluster, mut writers) = (Cluster::default(), 0);
-    for id in [1, 2] {
-        let disk = Arc::new(killed_disk().await);
-        let raft = cluster.start(id, (disk, config()), Start::AcceptLoss).await.unwrap().raft;
-        _ = raft.wait(None).current_leader(id, "leads").await;
-        writers += u32::from(raft.client_write(7).await.is_ok());
+/// Three members that have all stopped.
+async fn stopped() -> Machines {
+    let machines = Machines::found(3).await;
+    for id in 1..=3 {
+        machines.cluster.stop(id).await.unwrap();
+        machines.disks[&id].crash();
     }
-    assert!(writers < 2, "two clusters take writes");
+    machines
+}
+
+fn has_stopped(member: &Member) -> bool {
+    member.raft.metrics().borrow_watched().running_state.is_err()
 }
 
 #[tokio::test]
-async fn member_that_restarts_right_after_it_accepts_a_loss_still_asks_the_old_members() {
-    for has_rival in [false, true] {
-        let (cluster, disk) = (Cluster::default(), killed_disk().await);
-        if has_rival {
-            let rival = (Arc::new(killed_disk().await) as _, config());
-            cluster.start(1, rival, Start::AcceptLoss).await.unwrap();
-            cluster.add(7).await;
+async fn member_that_accepts_a_loss_waits_for_one_that_it_cannot_reach() {
+    let machines = stopped().await;
+    for start in [Start::AcceptLoss, Start::Restart, Start::AcceptLoss] {
+        let gate = machines.start(2, start).await.gate;
+        gate.fence([3]);
+        gate.vouch_for_disk();
+        machines.assert_takes_no_write().await;
+        assert_eq!(gate.awaited(), Some(Awaited::OldMembers(vec![1])));
+        machines.cluster.stop(2).await.unwrap();
+        machines.disks[&2].crash();
+    }
+}
+
+#[tokio::test]
+async fn member_leads_once_the_last_old_member_has_stopped_for_good() {
+    for start in [Start::Restart, Start::AcceptLoss] {
+        let machines = stopped().await;
+        let members = [machines.start(1, start).await, machines.start(2, Start::AcceptLoss).await];
+        for member in &members {
+            member.gate.fence([3]);
         }
-        drop(accept_loss(&disk, &mut Machine::default()).await);
-        let started = cluster.start(2, (Arc::new(disk), config()), Start::Restart).await;
-        let raft = started.unwrap().raft;
-        _ = raft.wait(None).current_leader(2, "leads").await;
-        assert_eq!(raft.client_write(7).await.is_ok(), !has_rival);
+        machines.cluster.add(7).await;
+        let loser = members.iter().find(|it| !it.raft.is_leader()).unwrap();
+        until(|| has_stopped(loser)).await;
+        let (id, disk) =
+            (*loser.raft.node_id(), Arc::new(machines.disks[loser.raft.node_id()].fork()));
+        disk.power_loss();
+        assert!(matches!(
+            LogStore::<Types>::open_as(id, disk, config(), Start::Restart),
+            Err(Error::Replaced)
+        ));
+    }
+}
+
+/// The operator has told each that the other is fenced.
+#[tokio::test]
+async fn member_stops_at_a_rival_that_serves_however_its_acceptance_was_interrupted() {
+    for later_starts in [&[][..], &[Start::Restart], &[Start::AcceptLoss, Start::AcceptLoss]] {
+        let machines = stopped().await;
+        machines.start(1, Start::AcceptLoss).await.gate.fence(1..=3);
+        machines.cluster.add(7).await;
+        if !later_starts.is_empty() {
+            drop(accept_loss(&machines.disks[&2], &mut Machine::default()).await);
+        }
+        for &start in if later_starts.is_empty() { &[Start::AcceptLoss] } else { later_starts } {
+            let member = machines.start(2, start).await;
+            member.gate.fence(1..=3);
+            until(|| has_stopped(&member)).await;
+            machines.disks[&2].crash();
+        }
+        assert_eq!(machines.cluster.add(0).await, 7);
     }
 }

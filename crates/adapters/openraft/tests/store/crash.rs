@@ -7,7 +7,7 @@ use tidemark_disk::Fault;
 use tidemark_log_openraft::{LogStore, Opened, Start};
 
 use crate::machine::Types;
-use crate::{Entry, entry, new_disk, open_sound};
+use crate::{Entry, attend, entry, new_disk, open_sound};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 struct State {
@@ -107,8 +107,11 @@ async fn failed_sync_fails_the_append_and_all_after_it() {
 async fn append_waits_for_room_in_the_queue_instead_of_failing() {
     let mut config = crate::config();
     config.queue_bytes_max = 1;
-    let opened = LogStore::<Types>::open(std::sync::Arc::new(new_disk(1)), config, Start::New);
-    let Ok(Opened::Sound(mut store)) = opened else { panic!("a new store is sound") };
+    let disk = new_disk(1);
+    let opened = LogStore::<Types>::open(std::sync::Arc::new(disk.clone()), config, Start::New);
+    let Opened::Sound(mut store) = attend(&disk, opened.unwrap()) else {
+        panic!("a new store is sound")
+    };
     for index in 0..200 {
         store.append([entry(1, index)], IOFlushed::noop()).await.unwrap();
     }

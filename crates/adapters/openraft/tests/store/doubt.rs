@@ -10,8 +10,8 @@ use openraft::{BasicNode, RaftLogReader, Vote};
 use tidemark_log::{FaultDisk, Log};
 use tidemark_log_openraft::{Doubt, LogStore, Opened, Start};
 
-use crate::host::Cluster;
-use crate::machine::Types;
+use crate::host::{Cluster, Raft};
+use crate::machine::{Machine, Types};
 use crate::{config, entry, new_disk, open, open_sound};
 
 /// Flips a bit in the last entry.
@@ -101,14 +101,31 @@ async fn member_that_lost_an_entry_elects_no_leader_without_it() {
     assert!(doubt.wait().await);
 }
 
-/// This is an open bug, which docs/known-issues.md describes.
 #[tokio::test]
-#[should_panic(expected = "votes on an old disk")]
 async fn member_that_boots_on_an_old_disk_catches_up_before_it_votes() {
     let disk = killed_disk().await;
     let old = disk.fork();
     open_sound(&disk, Start::Restart).blocking_append([entry(1, 3)]).await.unwrap();
     old.power_loss();
-    let (Opened::Sound(mut store) | Opened::InDoubt(mut store, _)) = open(&old, Start::Restart);
-    assert!(store.save_vote(&Vote::new(2, 3)).await.is_err(), "it votes on an old disk");
+    let opened = LogStore::<Types>::open(Arc::new(old.clone()), config(), Start::Restart);
+    let (Opened::Sound(mut store) | Opened::InDoubt(mut store, _)) = opened.unwrap();
+    // This host takes its settings from the gate, and then never asks it.
+    _ = store.gate().settings(openraft::Config::default());
+    for _ in 0..2 {
+        assert!(store.save_vote(&Vote::new(2, 3)).await.is_err(), "it votes on an old disk");
+        assert!(store.save_vote(&Vote::new_committed(2, 3)).await.is_err());
+        assert!(store.blocking_append([entry(1, 3)]).await.is_err());
+        crate::sit_out(&old, &store.gate());
+    }
+}
+
+#[tokio::test]
+async fn host_without_a_gate_fails_at_its_first_start() {
+    let opened = LogStore::<Types>::open(Arc::new(new_disk(1)), config(), Start::New);
+    let Ok(Opened::Sound(mut store)) = opened else { panic!("a new store is sound") };
+    store.save_vote(&Vote::new(1, 1)).await.unwrap_err();
+    store.blocking_append([entry(1, 0)]).await.unwrap_err();
+    let raft = Raft::new(1, Arc::default(), Cluster::default(), store, Machine::default()).await;
+    let refusal = raft.map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("Gate::settings"), "{refusal}");
 }

@@ -1,4 +1,4 @@
-//! Random histories of a real openraft cluster, with crashes, damage, partitions, snapshots and
+//! Random histories of a real openraft cluster, with crashes, long stops, moves, old disks, damage, partitions, snapshots and
 //! changes of membership.
 //!
 //! No two members may apply different entries at an index. Now and then all faults end, and the
@@ -30,12 +30,14 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use tidemark_log::{FaultDisk, Log};
-use tidemark_log_openraft::{Doubt, Gate, LogStore, Opened, Question, Start, Testimony};
+use tidemark_log_openraft::{
+    Awaited, Doubt, Gate, LogStore, Opened, Question, SIT_OUT, Start, Testimony,
+};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::machine::Types;
-use crate::{Entry, config, new_disk};
+use crate::{Entry, config, new_disk, pass, sit_out};
 
 const ROUNDS: usize = 3;
 const STEPS: usize = 60;
@@ -142,8 +144,7 @@ impl RaftStateMachine<Types> for Machine {
 struct Member {
     raft: Raft,
     doubt: Option<Doubt<Types>>,
-    /// A host that was written for version 0.1 has none.
-    gate: Option<Gate<Types>>,
+    gate: Gate<Types>,
     disk: FaultDisk,
     snapshot: Arc<Mutex<Option<SnapshotOf<Types, Writes>>>>,
     is_cut_off: bool,
@@ -162,7 +163,7 @@ struct Link {
 impl Link {
     async fn testify(self, question: Question) -> Option<Testimony<Types>> {
         let Member { raft, gate, .. } = self.recipient(|_| true).ok()?;
-        gate?.testify(&raft, question).await.ok()
+        gate.testify(&raft, question).await.ok()
     }
 
     fn recipient(
@@ -173,7 +174,7 @@ impl Link {
         let connected = |id| members.get(id).filter(|member| !member.is_cut_off);
         let recipient = connected(&self.from).and(connected(&self.to));
         recipient
-            .filter(|it| it.gate.as_ref().is_none_or(admits))
+            .filter(|it| admits(&it.gate))
             .cloned()
             .ok_or_else(|| Unreachable::from_string("down"))
     }
@@ -195,10 +196,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let Member { raft, doubt, .. } = self.recipient(|gate| gate.admits_candidate(&request))?;
-        if let Some(doubt) = doubt.filter(|doubt| !doubt.is_over()) {
-            return Err(Unreachable::from_string(doubt).into());
-        }
+        let raft = self.recipient(|gate| gate.admits_candidate(&request))?.raft;
         Ok(raft.vote(request).await.map_err(Unreachable::from_string)?)
     }
 
@@ -207,9 +205,7 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let raft = self
-            .recipient(|gate| gate.admits_leader(&request.vote, request.leader_commit.as_ref()))?
-            .raft;
+        let raft = self.recipient(|gate| gate.admits_append(&request))?.raft;
         Ok(raft.append_entries(request).await.map_err(Unreachable::from_string)?)
     }
 
@@ -220,7 +216,10 @@ impl RaftNetworkV2<Types> for Link {
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let raft = self.recipient(|gate| gate.admits_leader(&vote, None))?.raft;
+        let Member { raft, gate, .. } = self.recipient(|_| true)?;
+        let ask = |to, _, question| Link { from: self.to, to, ..self.clone() }.testify(question);
+        let is_admitted = gate.admits_snapshot(&vote, &snapshot.meta, ask).await;
+        self.recipient(|_| is_admitted)?;
         let installed = raft.install_full_snapshot(vote, snapshot).await;
         let response = installed.map_err(Unreachable::from_string)?;
         self.record.lock().snapshots_installed += 1;
@@ -244,15 +243,16 @@ struct History {
     clients: JoinSet<()>,
     last_id: u64,
     last_write: u64,
-    has_gates: bool,
+    /// The member that has booted on an old disk, and has yet to catch up.
+    rolled_back: Option<u64>,
 }
 
 impl History {
-    async fn new(seed: u64, has_gates: bool) -> Self {
+    async fn new(seed: u64) -> Self {
         let (members, record, clients) = Default::default();
         let rng = Rng::with_seed(seed);
         let mut history =
-            Self { rng, members, record, clients, last_id: 0, last_write: 0, has_gates };
+            Self { rng, members, record, clients, last_id: 0, last_write: 0, rolled_back: None };
         let mut founders = BTreeMap::new();
         for _ in 0..3 {
             founders.insert(history.start_new_member().await, BasicNode::default());
@@ -290,8 +290,6 @@ impl History {
             Opened::InDoubt(store, doubt) => (store, Some(doubt)),
         };
         let settings = openraft::Config {
-            enable_elect: doubt.is_none(),
-            allow_log_reversion: Some(true),
             snapshot_policy: SnapshotPolicy::Never,
             max_in_snapshot_log_to_keep: 0,
             ..Default::default()
@@ -301,27 +299,23 @@ impl History {
         let machine =
             Machine { snapshot: snapshot.clone(), record: record.clone(), ..Machine::default() };
         let network = Link { members, record, from: id, to: id };
-        let gate = self.has_gates.then(|| store.gate());
-        let settings = gate.iter().fold(settings, |settings, gate| gate.settings(settings));
-        let raft =
-            Raft::new(id, Arc::new(settings), network.clone(), store, machine).await.unwrap();
-        if let Some(gate) = gate.clone() {
-            tokio::spawn(gate.run(raft.clone(), move |to, _, question| {
-                Link { to, ..network.clone() }.testify(question)
-            }));
-        } else if let Some(mut doubt) = doubt.clone() {
-            let raft = raft.clone();
-            tokio::spawn(async move {
-                let is_over = doubt.wait().await;
-                raft.runtime_config().elect(is_over);
-            });
-        }
+        let gate = store.gate();
+        let settings = Arc::new(gate.settings(settings));
+        sit_out(&disk, &gate);
+        let raft = Raft::new(id, settings, network.clone(), store, machine).await.unwrap();
+        tokio::spawn(gate.clone().run(raft.clone(), move |to, _, question| {
+            Link { to, ..network.clone() }.testify(question)
+        }));
         let member = Member { raft, doubt, gate, disk, snapshot, is_cut_off: false };
         self.members.lock().insert(id, member);
     }
 
     /// Kills these members at once, does `harm` to each disk, and starts them again.
     async fn restart(&self, ids: &[u64], harm: impl Fn(&FaultDisk)) {
+        self.restart_as(Start::Restart, ids, harm).await;
+    }
+
+    async fn restart_as(&self, start: Start, ids: &[u64], harm: impl Fn(&FaultDisk)) {
         let mut killed = Vec::new();
         for &id in ids {
             let member = self.members.lock().remove(&id).unwrap();
@@ -337,7 +331,7 @@ impl History {
             harm(&disk);
             _ = member.raft.shutdown().await;
             let snapshot = member.snapshot.lock().clone();
-            self.start(id, Start::Restart, disk, snapshot).await;
+            self.start(id, start, disk, snapshot).await;
         }
     }
 
@@ -385,6 +379,8 @@ impl History {
             17..30 => self.member(id).raft.trigger().snapshot().await.unwrap(),
             30..36 => self.change_members().await,
             36..55 => sleep(PAUSE * self.rng.u32(..8)).await,
+            55 => self.restart(&[id], |disk| pass(disk, SIT_OUT)).await,
+            56 => self.restart_as(Start::Moved, &[id], |_| {}).await,
             _ => {
                 for leader in self.leaders() {
                     let write = self.write(leader);
@@ -402,12 +398,23 @@ impl History {
         self.members.lock().values_mut().for_each(|member| member.is_cut_off = false);
         loop {
             sleep(PAUSE).await;
+            self.vouch_for_sole_voters();
             for leader in self.leaders() {
                 // A deposed leader may never answer, and a member may be removed meanwhile.
                 let attempt = timeout(Duration::from_secs(1), self.write_to_all(leader));
                 if let Ok(Some(settled)) = attempt.await {
                     return settled;
                 }
+            }
+        }
+    }
+
+    /// That is all that the operator ever does. No gate may take a sound leader for one of another history.
+    fn vouch_for_sole_voters(&self) {
+        for (&id, member) in &*self.members.lock() {
+            member.gate.check().unwrap();
+            if member.gate.awaited() == Some(Awaited::Vouch) && self.rolled_back != Some(id) {
+                member.gate.vouch_for_disk();
             }
         }
     }
@@ -472,13 +479,14 @@ impl History {
                 self.restart(&members, FaultDisk::power_loss).await;
             }
             self.settle().await;
-            if let Some(old) = old_disks.remove(&victim).filter(|_| self.has_gates && can_spare_one)
-            {
+            if let Some(old) = old_disks.remove(&victim).filter(|_| can_spare_one) {
                 let member = self.members.lock().remove(&victim).unwrap();
                 member.raft.shutdown().await.unwrap();
                 old.power_loss();
+                self.rolled_back = Some(victim);
                 self.start(victim, Start::Restart, old, None).await;
                 self.settle().await;
+                self.rolled_back = None;
                 counts.rollbacks += 1;
             }
         }
@@ -496,23 +504,19 @@ fn rot_tail(disk: &FaultDisk) {
 
 #[tokio::test]
 async fn nothing_acknowledged_is_lost_and_the_cluster_serves_after_any_history() {
-    run_histories(false).await;
-}
-
-#[tokio::test]
-async fn the_same_holds_behind_gates() {
-    run_histories(true).await;
-}
-
-async fn run_histories(has_gates: bool) {
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (first, mut counts) = (setting("HISTORY_SEED", 0), Counts::default());
-    for seed in first..first + setting("HISTORIES", 12) {
+    for seed in first..first + setting("HISTORIES", 24) {
         println!("seed {seed}");
-        let mut history = History::new(seed, has_gates).await;
+        let mut history = History::new(seed).await;
         if timeout(TIMEOUT, history.run(&mut counts)).await.is_err() {
-            let metrics =
-                |it: &Member| (it.raft.metrics().borrow_watched().to_string(), it.doubt.clone());
+            let metrics = |it: &Member| {
+                (
+                    it.raft.metrics().borrow_watched().to_string(),
+                    it.doubt.clone(),
+                    it.gate.awaited(),
+                )
+            };
             let members: Vec<_> = history.members.lock().values().map(metrics).collect();
             panic!("the cluster does not serve: {members:#?}");
         }

@@ -9,12 +9,12 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{BasicNode, ChangeMembers, LogId, Membership, Vote};
 use tidemark_log::{Disk, FaultDisk};
-use tidemark_log_openraft::Start;
+use tidemark_log_openraft::{Awaited, LogStore, Start, Testimony};
 use tokio::time::timeout;
 
 use crate::doubt::rot_tail;
 use crate::host::{Cluster, Member};
-use crate::{Entry, config, new_disk, open_sound};
+use crate::{Entry, Types, config, new_disk, open_sound, sit_out};
 
 pub struct Machines {
     pub cluster: Cluster,
@@ -39,20 +39,35 @@ impl Machines {
     }
 
     pub async fn start(&self, id: u64, start: Start) -> Member {
+        let member = self.start_without_waiting(id, start).await;
+        sit_out(&self.disks[&id], &member.gate);
+        member
+    }
+
+    pub async fn start_without_waiting(&self, id: u64, start: Start) -> Member {
         self.cluster.start(id, (Arc::new(self.disks[&id].clone()), config()), start).await.unwrap()
     }
 
-    async fn power_off(&self, ids: &[u64]) {
+    pub async fn power_off(&self, ids: &[u64]) {
         for id in ids {
             self.cluster.stop(*id).await.unwrap();
             self.disks[id].power_loss();
         }
     }
 
-    async fn assert_takes_no_write(&self) {
+    pub async fn assert_takes_no_write(&self) {
         let sum = timeout(Duration::from_secs(2), self.cluster.add(0)).await;
         assert!(sum.is_err(), "a leader was elected, with the sum {sum:?}");
     }
+}
+
+pub async fn until(mut condition: impl FnMut() -> bool) {
+    let wait = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait).await.expect("it has waited in vain");
 }
 
 #[tokio::test]
@@ -96,7 +111,7 @@ async fn rebooted_majority_serves_once_the_operator_vouches_for_it() {
 }
 
 #[tokio::test]
-async fn rebooted_members_do_not_wait_for_a_longer_log_that_is_in_doubt() {
+async fn rebooted_members_wait_for_a_longer_log_that_is_in_doubt_until_they_are_vouched_for() {
     let machines = Machines::found(3).await;
     machines.power_off(&[1, 2, 3]).await;
     let mut store = open_sound(&machines.disks[&1], Start::Restart);
@@ -105,33 +120,43 @@ async fn rebooted_members_do_not_wait_for_a_longer_log_that_is_in_doubt() {
     store.blocking_append(unsent).await.unwrap();
     drop(store);
     rot_tail(&machines.disks[&1]);
-    for id in 1..=3 {
-        machines.start(id, Start::Restart).await;
+    machines.start(1, Start::Restart).await;
+    let others = [machines.start(2, Start::Restart).await, machines.start(3, Start::Restart).await];
+    machines.assert_takes_no_write().await;
+    for member in others {
+        member.gate.vouch_for_disk();
     }
     timeout(Duration::from_secs(60), machines.cluster.add(0)).await.expect("nobody is elected");
 }
 
 #[tokio::test]
-async fn original_of_a_moved_member_elects_nobody_without_the_last_holder() {
+async fn old_disk_elects_nobody_while_the_last_holder_is_in_doubt() {
     let mut machines = Machines::found(3).await;
-    machines.cluster.stop(2).await.unwrap();
-    let original = machines.disks[&2].fork();
-    original.crash();
-    machines.disks[&2].power_loss();
-    let gate = machines.start(2, Start::Moved).await.gate;
-    while !gate.is_open() {
-        machines.cluster.add(0).await;
-    }
     machines.cluster.stop(3).await.unwrap();
-    let sum = machines.cluster.add(7).await;
+    let old = machines.disks[&2].fork();
+    machines.cluster.add(7).await;
     machines.power_off(&[1, 2]).await;
-    machines.disks.insert(2, original);
-
-    machines.start(2, Start::Restart).await;
-    machines.start(3, Start::Restart).await;
+    rot_tail(&machines.disks[&1]);
+    old.power_loss();
+    machines.disks.insert(2, old);
+    for id in 1..=3 {
+        machines.start(id, Start::Restart).await;
+    }
     machines.assert_takes_no_write().await;
-    machines.start(1, Start::Restart).await;
-    assert_eq!(machines.cluster.add(0).await, sum);
+}
+
+#[tokio::test]
+async fn doubt_of_unknown_extent_holds_up_no_rebooted_member_beside_a_leader() {
+    let machines = Machines::found(5).await;
+    let leader = *machines.cluster.leader().await.node_id();
+    let [damaged, rebooted] = [1, 2].map(|it| (leader + it - 1) % 5 + 1);
+    machines.power_off(&[damaged, rebooted]).await;
+    for list in ["/log/list.a", "/log/list.b"] {
+        machines.disks[&damaged].delete(list.as_ref()).unwrap();
+    }
+    assert!(machines.start(damaged, Start::Restart).await.doubt.is_some());
+    let gate = machines.start(rebooted, Start::Restart).await.gate;
+    until(|| gate.is_open()).await;
 }
 
 #[tokio::test]
@@ -150,10 +175,11 @@ async fn restarted_majority_serves_without_the_operator() {
 async fn rebooted_member_stays_unconfirmed_under_another_path() {
     let machines = Machines::found(3).await;
     machines.power_off(&[1, 2]).await;
-    drop(open_sound(&machines.disks[&2], Start::Restart));
     let (disk, mut config) = (Arc::new(machines.disks[&2].clone()), config());
+    drop(LogStore::<Types>::open(disk.clone(), config.clone(), Start::Restart).unwrap());
     disk.rename(&std::mem::replace(&mut config.dir, "/other".into()), &config.dir).unwrap();
-    machines.cluster.start(2, (disk, config), Start::Restart).await.unwrap();
+    let member = machines.cluster.start(2, (disk, config), Start::Restart).await.unwrap();
+    sit_out(&machines.disks[&2], &member.gate);
     machines.assert_takes_no_write().await;
 }
 
@@ -192,7 +218,7 @@ async fn rebooted_member_is_confirmed_only_once_a_leaving_leader_can_commit_noth
 }
 
 #[tokio::test]
-async fn old_sole_voter_waits_while_its_learner_knows_of_a_later_commit() {
+async fn rebooted_sole_voter_waits_for_the_operator_and_not_for_its_learner() {
     let mut machines = Machines::found(1).await;
     machines.disks.insert(2, new_disk(2));
     let learner = machines.start(2, Start::New).await.raft;
@@ -208,8 +234,36 @@ async fn old_sole_voter_waits_while_its_learner_knows_of_a_later_commit() {
 
     machines.power_off(&[1]).await;
     machines.disks.insert(1, latest);
-    machines.start(1, Start::Restart).await;
+    let gate = machines.start(1, Start::Restart).await.gate;
+    until(|| gate.awaited() == Some(Awaited::Vouch)).await;
+    machines.cluster.stop(2).await.unwrap();
+    gate.vouch_for_disk();
     assert_eq!(machines.cluster.add(0).await, 7);
+}
+
+#[tokio::test]
+async fn disk_from_before_any_other_member_sells_nothing_again() {
+    let mut machines = Machines::found(1).await;
+    let old = machines.disks[&1].fork();
+    for id in [2, 3] {
+        machines.disks.insert(id, new_disk(id));
+        machines.start(id, Start::New).await;
+        machines
+            .cluster
+            .change(ChangeMembers::AddVoters([(id, BasicNode::default())].into()))
+            .await;
+    }
+    machines.cluster.add(7).await;
+    machines.power_off(&[1, 2, 3]).await;
+    old.power_loss();
+    machines.disks.insert(1, old);
+    let gate = machines.start(1, Start::Restart).await.gate;
+    machines.assert_takes_no_write().await;
+    for id in [2, 3] {
+        machines.start(id, Start::Restart).await.gate.vouch_for_disk();
+    }
+    assert_eq!(machines.cluster.add(0).await, 7);
+    until(|| gate.is_open()).await;
 }
 
 /// Member 9 has made members 1 and 2 the voters, and has left. Member 2 has yet to get an entry.
@@ -220,7 +274,7 @@ async fn rebooted_member_is_confirmed_beside_a_voter_that_does_not_know_it_is_on
     let mut store = open_sound(&machines.disks[&1], Start::New);
     store.save_vote(&Vote::new_committed(5, 9)).await.unwrap();
     let voters = Membership::new_with_defaults(vec![[1, 2].into()], []);
-    let change = Entry::new_membership(openraft::testing::log_id::<crate::Types>(5, 9, 0), voters);
+    let change = Entry::new_membership(openraft::testing::log_id::<Types>(5, 9, 0), voters);
     store.blocking_append([change]).await.unwrap();
     drop(store);
     machines.disks[&1].power_loss();
@@ -243,4 +297,16 @@ async fn leader_that_is_asked_for_a_later_term_does_not_vote_itself_out_of_work(
     gate.testify(&raft, rmp_serde::from_slice(&question).unwrap()).await.unwrap();
     let state = raft.with_raft_state(|it| (it.server_state, it.vote_ref().committed));
     assert_ne!(state.await.unwrap(), (openraft::ServerState::Leader, false));
+}
+
+#[test]
+fn testimony_of_the_first_gates_is_understood() {
+    #[derive(Default, serde::Serialize)]
+    struct First {
+        vote: Option<()>,
+        reached: Option<()>,
+        members: openraft::type_config::alias::StoredMembershipOf<Types>,
+    }
+    let bytes = rmp_serde::to_vec_named(&First::default()).unwrap();
+    rmp_serde::from_slice::<Testimony<Types>>(&bytes).unwrap();
 }

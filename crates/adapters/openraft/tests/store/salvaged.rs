@@ -12,7 +12,7 @@ use tidemark_log_openraft::{LogStore, Opened, Start};
 use crate::doubt::{killed_disk, rot_tail};
 use crate::host::{Cluster, Raft};
 use crate::machine::{Machine, Types};
-use crate::{entry, new_disk, open, open_sound};
+use crate::{attend, entry, new_disk, open, open_sound};
 
 const APPLIED: u64 = 30;
 const LAST: u64 = 60;
@@ -35,7 +35,7 @@ async fn salvaged(base: u64, term: u64) -> LogStore<Types> {
     let salvage = Salvage::scan(disk.clone(), Path::new("/log")).unwrap();
     let base = Position { term: Term(0), index: Index(base) };
     salvage.write_to(config.clone(), base, |_| None).unwrap();
-    match LogStore::open(disk, config, Start::Restart).unwrap() {
+    match attend(&disk, LogStore::open(disk.clone(), config, Start::Restart).unwrap()) {
         Opened::Sound(store) => store,
         Opened::InDoubt(..) => panic!("a salvaged log is clean"),
     }

@@ -6,7 +6,7 @@ use raft::eraftpb::{
     Entry, EntryType, Message, MessageType,
 };
 use tidemark_log::FaultDisk;
-use tidemark_log_raft_rs::{Error, Node, Start};
+use tidemark_log_raft_rs::{Awaited, Error, Node, Start};
 
 use crate::cluster::{Cluster, Machine, open, rot_tail, settings, try_open};
 
@@ -26,7 +26,11 @@ fn stuck(machine: Machine) -> Cluster {
 /// Member 1 accepts the loss, and must then lead alone.
 fn accept_loss(cluster: &mut Cluster) {
     cluster.forget_history();
-    cluster.restart(1, Start::AcceptLoss, |_| {});
+    cluster.restart_by(
+        1,
+        |_| {},
+        |disk, it| try_open(disk, it.fence([1, 3, 9]), Start::AcceptLoss),
+    );
     assert_eq!(cluster.wait(), Some(1));
     assert_eq!(cluster.node(1).raft.prs().conf().to_conf_state(), ConfState::from(([2], [])));
 }
@@ -39,6 +43,7 @@ fn new_cluster_keeps_what_its_seed_had_and_grows() {
             let mut cluster = stuck(machine);
             accept_loss(&mut cluster);
             cluster.restart(1, Start::Restart, FaultDisk::power_loss);
+            cluster.vouch_for(1);
             assert_eq!(cluster.wait(), Some(1));
             if is_compacted {
                 cluster.compact(1);
@@ -147,7 +152,9 @@ fn interrupted_acceptance_leaves_a_member_in_doubt_or_the_whole_new_cluster() {
         let mut cluster = stuck(Machine::InMemory);
         cluster.forget_history();
         cluster.members[1].disk = point;
-        cluster.restart(1, Start::Restart, FaultDisk::power_loss);
+        cluster.restart_by(1, FaultDisk::power_loss, |disk, it| {
+            try_open(disk, it.fence([1, 3]).vouch_for_disk(), Start::Restart)
+        });
         let is_in_doubt = cluster.node(1).doubt().is_some();
         assert_eq!(cluster.wait().is_none(), is_in_doubt);
         outcomes.insert(is_in_doubt);
@@ -171,17 +178,21 @@ fn drain(node: &mut Node) -> (Vec<Message>, bool) {
     }
 }
 
+fn tick_and_apply(seed: &mut Node) {
+    for entry in seed.poll().unwrap().unwrap_or_default().committed {
+        if entry.get_entry_type() == EntryType::EntryConfChange {
+            let mut change = ConfChange::default();
+            change.merge_from_bytes(&entry.data).unwrap();
+            seed.raw_mut().apply_conf_change(&change).unwrap();
+        }
+    }
+    seed.tick();
+}
+
 /// Runs a sole voter until it leads.
 fn lead_alone(seed: &mut Node) {
     while seed.raft.state != raft::StateRole::Leader {
-        for entry in seed.poll().unwrap().unwrap_or_default().committed {
-            if entry.get_entry_type() == EntryType::EntryConfChange {
-                let mut change = ConfChange::default();
-                change.merge_from_bytes(&entry.data).unwrap();
-                seed.raw_mut().apply_conf_change(&change).unwrap();
-            }
-        }
-        seed.tick();
+        tick_and_apply(seed);
     }
 }
 
@@ -201,7 +212,9 @@ fn assert_at_most_one_seed_goes_on(restarts: usize) {
         let mut seeds = [0, 1].map(|member| {
             let disk = cluster.members[member].disk.fork();
             disk.crash();
-            let mut seed = open(&disk, member, Start::AcceptLoss);
+            // The operator has told each that the other is fenced.
+            let mut seed =
+                try_open(&disk, settings(member).fence(1..=3), Start::AcceptLoss).unwrap();
             lead_alone(&mut seed);
             if has_writes[member] {
                 seed.raw_mut().propose(Vec::new(), b"sold".into()).unwrap();
@@ -215,17 +228,7 @@ fn assert_at_most_one_seed_goes_on(restarts: usize) {
             }
             seed
         });
-        let mut runs = [true; 2];
-        for member in [0, 1].repeat(50) {
-            if runs[member] {
-                seeds[member].tick();
-                let (messages, goes_on) = drain(&mut seeds[member]);
-                runs[member] = goes_on;
-                for message in messages.into_iter().filter(|it| it.to != 3) {
-                    seeds[1 - member].step(message).unwrap();
-                }
-            }
-        }
+        let runs = meet(&mut seeds);
         match has_writes {
             [false, false] => assert_ne!(runs[0], runs[1]),
             [true, true] => assert_eq!(runs, [false, false]),
@@ -236,7 +239,9 @@ fn assert_at_most_one_seed_goes_on(restarts: usize) {
 
 /// What the member sends to the old members at its next start.
 fn announcements_after_a_restart(cluster: &mut Cluster) -> Vec<Message> {
-    cluster.restart(1, Start::Restart, FaultDisk::power_loss);
+    cluster.restart_by(1, FaultDisk::power_loss, |disk, it| {
+        try_open(disk, it.vouch_for_disk(), Start::Restart)
+    });
     let messages = cluster.node(1).poll().unwrap().unwrap_or_default().messages;
     cluster.wait().unwrap();
     messages
@@ -274,4 +279,82 @@ fn new_member_at_an_old_members_address_is_not_stopped_by_its_own_cluster() {
     };
     cluster.node(3).step(announcement).unwrap();
     assert!(drain(cluster.node(3)).1, "it has stopped as replaced");
+}
+
+#[test]
+fn members_that_accept_a_loss_apart_both_wait() {
+    let disks = killed_disks(&stuck(Machine::InMemory));
+    for (member, other) in [(0, 2), (1, 1)] {
+        for start in [Start::AcceptLoss, Start::Restart, Start::AcceptLoss] {
+            let mut node = try_open(&disks[member], settings(member).fence([3]), start).unwrap();
+            for _ in 0..100 {
+                tick_and_apply(&mut node);
+            }
+            assert_eq!(node.raft.state, raft::StateRole::Follower);
+            assert_eq!(node.awaited(), Some(Awaited::OldMembers(vec![other])));
+        }
+    }
+}
+
+/// Carries the messages between two nodes for some election timeouts. Returns whether each still runs.
+fn meet(nodes: &mut [Node; 2]) -> [bool; 2] {
+    let mut runs = [true; 2];
+    for member in [0, 1].repeat(50) {
+        if runs[member] {
+            nodes[member].tick();
+            let (messages, goes_on) = drain(&mut nodes[member]);
+            runs[member] = goes_on;
+            for message in messages.into_iter().filter(|it| it.to != 3) {
+                nodes[1 - member].step(message).unwrap();
+            }
+        }
+    }
+    runs
+}
+
+fn killed_disks(cluster: &Cluster) -> [FaultDisk; 2] {
+    [0, 1].map(|member| {
+        let disk = cluster.members[member].disk.fork();
+        disk.crash();
+        disk
+    })
+}
+
+#[test]
+fn member_leads_once_the_last_old_member_has_stopped_for_good() {
+    for start in [Start::Restart, Start::AcceptLoss] {
+        let disks = killed_disks(&stuck(Machine::InMemory));
+        let open =
+            |member: usize, start| try_open(&disks[member], settings(member).fence([3]), start);
+        let mut nodes = [open(0, start).unwrap(), open(1, Start::AcceptLoss).unwrap()];
+        let runs = meet(&mut nodes);
+        assert!(runs == [false, true] || (start == Start::AcceptLoss && runs == [true, false]));
+        let winner = usize::from(runs[1]);
+        assert_eq!(nodes[winner].awaited(), None);
+        drop(nodes);
+        assert!(matches!(open(1 - winner, Start::Restart), Err(Error::Replaced)));
+    }
+}
+
+/// Generations are random, so there are many tries.
+#[test]
+fn repeated_acceptance_does_not_stop_a_rival_that_has_writes() {
+    let cluster = stuck(Machine::InMemory);
+    for _ in 0..20 {
+        let disks = killed_disks(&cluster);
+        let open = |member: usize| {
+            try_open(&disks[member], settings(member).fence(1..=3), Start::AcceptLoss).unwrap()
+        };
+        let mut rival = open(0);
+        lead_alone(&mut rival);
+        rival.raw_mut().propose(Vec::new(), b"sold".into()).unwrap();
+        drain(&mut rival);
+        drop(open(1));
+        // The second time, it has stopped as replaced before.
+        for _ in 0..2 {
+            let mut nodes = [rival, open(1)];
+            assert_eq!(meet(&mut nodes), [true, false]);
+            [rival, _] = nodes;
+        }
+    }
 }

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use protobuf::Message as _;
@@ -13,8 +14,8 @@ use raft::eraftpb::{
     ConfChange, ConfChangeType, ConfState, Entry, EntryType, Message, MessageType, Snapshot,
     SnapshotMetadata,
 };
-use tidemark_log::{Config, FaultDisk, Log, Verdict};
-use tidemark_log_raft_rs::{Node, Result, Settings, Start};
+use tidemark_log::{Config, Disk, FaultDisk, Log, Verdict};
+use tidemark_log_raft_rs::{Awaited, Error, Node, Result, SIT_OUT, Settings, Start};
 
 pub struct Member {
     pub disk: FaultDisk,
@@ -57,7 +58,26 @@ pub fn settings(member: usize) -> Settings {
     Settings::new(raft::Config::new(member as u64 + 1), ConfState::from(([1, 2, 3], [])))
 }
 
+pub fn new_disk(seed: u64) -> FaultDisk {
+    let disk = FaultDisk::new(seed);
+    disk.mount_volatile(Path::new("/run")).unwrap();
+    disk
+}
+
+pub fn pass(disk: &FaultDisk, time: Duration) {
+    disk.set_uptime(disk.uptime() + time);
+}
+
+/// If the member has to sit out, that time passes on its machine.
 pub fn try_open(disk: &FaultDisk, settings: Settings, start: Start) -> Result<Node> {
+    let node = open_without_waiting(disk, settings, start)?;
+    if !node.is_confirmed() && start != Start::New {
+        pass(disk, SIT_OUT);
+    }
+    Ok(node)
+}
+
+pub fn open_without_waiting(disk: &FaultDisk, settings: Settings, start: Start) -> Result<Node> {
     let mut config = Config::new("/log", "/run");
     config.segment_size = 16 << 10;
     let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -136,8 +156,7 @@ impl Cluster {
 
     /// Starts a node with an empty disk and the next id.
     pub fn start_new_member(&mut self, seed: u64) {
-        let disk = FaultDisk::new(seed);
-        disk.mount_volatile(Path::new("/run")).unwrap();
+        let disk = new_disk(seed);
         let settings = match self.machine {
             Machine::InMemory => settings(self.members.len()),
             Machine::PersistentAndLate => settings(self.members.len()).apply_later(),
@@ -159,10 +178,35 @@ impl Cluster {
 
     /// Kills a member, does `harm` to its machine, and starts it again.
     pub fn restart(&mut self, member: usize, start: Start, harm: impl FnOnce(&FaultDisk)) {
+        self.restart_by(member, harm, |disk, settings| try_open(disk, settings, start));
+    }
+
+    /// Starts a member again with the operator's word for its disk.
+    pub fn vouch_for(&mut self, member: usize) {
+        self.restart_by(
+            member,
+            |_| {},
+            |disk, it| try_open(disk, it.vouch_for_disk(), Start::Restart),
+        );
+    }
+
+    /// Whether only the operator can confirm this member.
+    pub fn needs_vouching(&self, member: usize) -> bool {
+        let node = &self.members[member].node;
+        node.awaited() == Some(Awaited::Vouch)
+            && node.raft.raft_log.applied == node.raft.raft_log.committed
+    }
+
+    pub fn restart_by(
+        &mut self,
+        member: usize,
+        harm: impl FnOnce(&FaultDisk),
+        open: impl FnOnce(&FaultDisk, Settings) -> Result<Node>,
+    ) {
         let disk = self.members[member].disk.fork();
         disk.crash();
         harm(&disk);
-        let node = try_open(&disk, self.members[member].settings(self.machine), start).unwrap();
+        let node = open(&disk, self.members[member].settings(self.machine)).unwrap();
         let old = std::mem::replace(&mut self.members[member], Member::new(disk, node));
         let new = &mut self.members[member];
         new.cut_off = old.cut_off;
@@ -174,6 +218,10 @@ impl Cluster {
 
     /// Polls every member, and delivers what was sent. It waits for no disk.
     pub fn turn(&mut self) {
+        self.try_turn().unwrap();
+    }
+
+    fn try_turn(&mut self) -> std::result::Result<(), (usize, Error)> {
         for message in std::mem::take(&mut self.network) {
             let (from, to) = (message.from as usize - 1, message.to as usize - 1);
             let is_snapshot = message.get_msg_type() == MessageType::MsgSnapshot;
@@ -193,9 +241,9 @@ impl Cluster {
                     .report_snapshot(to as u64 + 1, raft::SnapshotStatus::Finish);
             }
         }
-        for member in &mut self.members {
+        for (number, member) in self.members.iter_mut().enumerate() {
             member.apply(&mut self.applied);
-            while let Some(output) = member.node.poll().unwrap() {
+            while let Some(output) = member.node.poll().map_err(|error| (number, error))? {
                 for message in &output.messages {
                     assert_is_backed(&member.disk, member.settings(self.machine), message);
                 }
@@ -208,15 +256,32 @@ impl Cluster {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Runs until a member fails, and returns which one and why.
+    pub fn run_until_failure(&mut self) -> Option<(usize, Error)> {
+        for _ in 0..200 {
+            self.members.iter_mut().for_each(|member| member.node.tick());
+            if let Err(failure) = self.try_run_until_idle() {
+                return Some(failure);
+            }
+        }
+        None
     }
 
     /// Turns until nothing is left to do without a tick.
     pub fn run_until_idle(&mut self) {
-        self.turn();
+        self.try_run_until_idle().unwrap();
+    }
+
+    fn try_run_until_idle(&mut self) -> std::result::Result<(), (usize, Error)> {
+        self.try_turn()?;
         while !self.network.is_empty() || self.members.iter().any(|m| m.node.is_persisting()) {
             std::thread::yield_now();
-            self.turn();
+            self.try_turn()?;
         }
+        Ok(())
     }
 
     /// Lets several election timeouts pass, and returns the leader that is not cut off.
@@ -226,6 +291,12 @@ impl Cluster {
             self.run_until_idle();
         }
         self.members.iter().position(|m| !m.cut_off && m.node.raft.state == StateRole::Leader)
+    }
+
+    pub fn reach_only(&mut self, members: &[usize]) {
+        for (number, member) in self.members.iter_mut().enumerate() {
+            member.cut_off = !members.contains(&number);
+        }
     }
 
     pub fn elect(&mut self, member: usize) {

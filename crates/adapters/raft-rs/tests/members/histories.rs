@@ -1,9 +1,10 @@
-//! Random histories with crashes, damage, partitions, snapshots and changes of membership.
+//! Random histories with crashes, long stops, moves, old disks, damage, partitions, snapshots and changes of membership.
 //!
 //! The harness checks at every step that no two members apply different entries, and that every vote
 //! and acknowledgement is durable. Now and then all faults end, and the cluster must then serve with
 //! all that was ever applied. `HISTORIES` sets the number of seeds, and `HISTORY_SEED` the first.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,9 +13,9 @@ use raft::StateRole;
 use raft::eraftpb::ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeV2, ConfState, MessageType, SnapshotMetadata};
 use tidemark_log::{FaultDisk, Log};
-use tidemark_log_raft_rs::Start;
+use tidemark_log_raft_rs::{SIT_OUT, Start};
 
-use crate::cluster::{Cluster, Machine, rot_tail};
+use crate::cluster::{Cluster, Machine, pass, rot_tail};
 
 const ROUNDS: usize = 4;
 const STEPS: usize = 120;
@@ -27,6 +28,7 @@ struct Counts {
     snapshots_sent: u32,
     members_retired: u32,
     doubts: u32,
+    rollbacks: u32,
 }
 
 struct History {
@@ -36,6 +38,8 @@ struct History {
     synced: Vec<(Vec<u8>, SnapshotMetadata)>,
     /// The members that have not been switched off for good.
     running: Vec<usize>,
+    /// The member that has booted on an old disk, and has yet to catch up.
+    rolled_back: Option<usize>,
 }
 
 impl History {
@@ -43,7 +47,13 @@ impl History {
         let machine = [Machine::InMemory, Machine::PersistentAndLate][seed as usize % 2];
         let cluster = Cluster::with(seed, machine);
         let synced = cluster.members.iter().map(|it| (Vec::new(), it.position.clone())).collect();
-        Self { cluster, rng: Rng::with_seed(seed), synced, running: vec![0, 1, 2] }
+        Self {
+            cluster,
+            rng: Rng::with_seed(seed),
+            synced,
+            running: vec![0, 1, 2],
+            rolled_back: None,
+        }
     }
 
     fn step(&mut self) {
@@ -73,6 +83,8 @@ impl History {
                 let network = &mut cluster.network;
                 network.retain(|it| it.get_msg_type() == MessageType::MsgSnapshot || rng.bool());
             }
+            71 => cluster.restart(member, Start::Restart, |disk| pass(disk, SIT_OUT)),
+            72 => cluster.restart(member, Start::Moved, |_| {}),
             _ => {
                 // Without a leader it is dropped.
                 let data = vec![rng.u8(..); rng.usize(..900)];
@@ -154,6 +166,7 @@ impl History {
         }
         let write = self.rng.u64(..).to_le_bytes();
         for _ in 0..TICKS_MAX {
+            self.vouch_for_sole_voters();
             self.tick();
             self.cluster.run_until_idle();
             let Some((leader, _)) = self.leader() else { continue };
@@ -184,6 +197,27 @@ impl History {
         panic!("the cluster does not serve");
     }
 
+    /// That is all that the operator ever does.
+    fn vouch_for_sole_voters(&mut self) {
+        for member in self.running.clone() {
+            if self.cluster.needs_vouching(member) && self.rolled_back != Some(member) {
+                self.sync_state(member);
+                self.cluster.vouch_for(member);
+            }
+        }
+    }
+
+    /// Boots a member on the disk that it had at the end of an earlier round, and waits until it is confirmed.
+    fn roll_back(&mut self, member: usize, disk: FaultDisk) {
+        self.rolled_back = Some(member);
+        self.cluster.members[member].disk = disk;
+        self.cluster.restart(member, Start::Restart, FaultDisk::power_loss);
+        self.settle();
+        self.cluster.wait();
+        assert!(self.cluster.node(member).is_confirmed());
+        self.rolled_back = None;
+    }
+
     /// Switches off for good whoever is not one of `members`.
     fn retire_all_but(&mut self, members: &[usize]) -> u32 {
         let retired = self.running.extract_if(.., |member| !members.contains(member));
@@ -203,6 +237,7 @@ impl History {
     }
 
     fn run(&mut self, counts: &mut Counts) {
+        let mut old_disks = BTreeMap::new();
         for _ in 0..ROUNDS {
             (0..STEPS).for_each(|_| self.step());
             let (leader, members) = self.settle();
@@ -214,6 +249,20 @@ impl History {
             } else {
                 self.cut_all_power();
                 self.settle();
+            }
+            let (_, members) = self.settle();
+            let voters = self.leader().unwrap().1.voters.len();
+            // A state machine on disk would have to go back too.
+            if voters >= 3 && self.cluster.machine == Machine::InMemory && members.contains(&victim)
+            {
+                self.cluster.wait();
+                if let Some(disk) = old_disks.remove(&victim) {
+                    self.roll_back(victim, disk);
+                    counts.rollbacks += 1;
+                }
+            }
+            for member in members {
+                old_disks.entry(member).or_insert_with(|| self.cluster.members[member].disk.fork());
             }
         }
         self.settle();
@@ -229,7 +278,7 @@ fn nothing_applied_is_lost_and_the_cluster_serves_after_any_history() {
         println!("seed {seed}");
         History::new(seed).run(&mut counts);
     }
-    let Counts { snapshots_sent, members_retired, doubts } = counts;
-    assert!(snapshots_sent > 0 && members_retired > 0 && doubts > 0, "{counts:?}");
+    let Counts { snapshots_sent, members_retired, doubts, rollbacks } = counts;
+    assert!(snapshots_sent > 0 && members_retired > 0 && doubts > 0 && rollbacks > 0, "{counts:?}");
     println!("{counts:?}");
 }

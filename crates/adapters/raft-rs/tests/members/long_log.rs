@@ -8,7 +8,9 @@ use std::sync::Arc;
 use raft::eraftpb::{ConfChange, ConfChangeType, ConfState, Entry, Message, MessageType};
 use tidemark_disk::Fault;
 use tidemark_log::{Config, FaultDisk};
-use tidemark_log_raft_rs::{Node, Settings, Start};
+use tidemark_log_raft_rs::{Node, SIT_OUT, Settings, Start};
+
+use crate::cluster::{new_disk, pass};
 
 const LOG_MIB: usize = 512;
 
@@ -33,7 +35,7 @@ fn apply_all(node: &mut Node) {
 }
 
 fn killed_sole_voter() -> FaultDisk {
-    let disk = FaultDisk::new(1);
+    let disk = new_disk(1);
     let mut node = open(&disk, Start::New, &raft::Config::new(1));
     node.campaign().unwrap();
     for _ in 0..LOG_MIB {
@@ -96,7 +98,7 @@ fn a_refused_vote_does_not_load_the_whole_log_at_once() {
         message.set_msg_type(kind);
         message
     };
-    let (disk, last) = (FaultDisk::new(1), LOG_MIB as u64);
+    let (disk, last) = (new_disk(1), LOG_MIB as u64);
     let mut node = open_with(&disk, Start::New, settings());
     for index in 1..=last {
         let mut append = from_2(MessageType::MsgAppend);
@@ -110,6 +112,7 @@ fn a_refused_vote_does_not_load_the_whole_log_at_once() {
     drop(node);
 
     let mut node = open_with(&disk, Start::Restart, settings());
+    pass(&disk, SIT_OUT);
     node.campaign().unwrap();
     assert_eq!(node.raft.state, raft::StateRole::PreCandidate);
     disk.fail_for_a_while(Fault::Read, last / 2, u64::MAX);

@@ -2,6 +2,8 @@
 
 mod accepted_loss;
 mod cluster;
+mod copies;
+mod divergence;
 mod histories;
 mod joining;
 mod long_log;
@@ -11,7 +13,7 @@ mod salvaged;
 
 use std::sync::Arc;
 
-use cluster::{Cluster, open, rot_tail};
+use cluster::{Cluster, new_disk, open, rot_tail};
 use raft::Storage;
 use raft::eraftpb::{ConfChangeType, MessageType};
 use tidemark_log::{Config, FaultDisk, Log, Meta, Term};
@@ -225,7 +227,7 @@ fn log_that_names_no_member_belongs_to_the_first_that_opens_it() {
     let snapshot = b"\x12\x08\x0a\x06\x08\x01\x08\x02\x08\x03";
     let host = [&b"raft-rs1"[..], &[0; 24], snapshot].concat().into();
     let meta = Meta { term: Term(4), vote: Some(3), host };
-    let disk = FaultDisk::new(1);
+    let disk = new_disk(1);
     let found = Log::examine(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
     found.open(meta).unwrap().close().unwrap();
 
@@ -241,7 +243,7 @@ fn log_that_names_no_member_belongs_to_the_first_that_opens_it() {
 fn log_without_an_outline_opens() {
     let snapshot = b"\x12\x08\x0a\x06\x08\x01\x08\x02\x08\x03";
     let host = [&b"raft-rs2"[..], &2u64.to_le_bytes(), &[0; 24], snapshot].concat().into();
-    let disk = FaultDisk::new(1);
+    let disk = new_disk(1);
     let found = Log::examine(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
     found.open(Meta { term: Term(4), vote: Some(3), host }).unwrap().close().unwrap();
 
@@ -255,7 +257,7 @@ fn log_with_an_outline_opens() {
     let snapshot = b"\x12\x08\x0a\x06\x08\x01\x08\x02\x08\x03";
     let fields = [2, 0, 0, 0, 2, 1, 1, 1, 9].map(u64::to_le_bytes).concat();
     let host = [&b"raft-rs3"[..], &fields, snapshot].concat().into();
-    let disk = FaultDisk::new(1);
+    let disk = new_disk(1);
     let found = Log::examine(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
     found.open(Meta { term: Term(4), vote: Some(3), host }).unwrap().close().unwrap();
 
@@ -282,7 +284,7 @@ fn node_waits_for_a_full_queue_instead_of_failing() {
     let mut config = Config::new("/log", "/run");
     config.queue_bytes_max = 1;
     let settings = (&raft::Config::new(1), raft::eraftpb::ConfState::from(([1], [])));
-    let (disk, logger) = (FaultDisk::new(1), slog::Logger::root(slog::Discard, slog::o!()));
+    let (disk, logger) = (new_disk(1), slog::Logger::root(slog::Discard, slog::o!()));
     let mut node =
         Node::open(Arc::new(disk), config, Start::New, settings, &logger, || {}).unwrap();
     node.campaign().unwrap();
@@ -305,7 +307,7 @@ fn log_whose_snapshot_fills_the_record_opens() {
         let len = Meta::HOST_BYTES_MAX - host.len() - 4 - spare;
         host.extend([0x0a, len as u8 | 0x80, (len >> 7) as u8 | 0x80, (len >> 14) as u8]);
         host.resize(host.len() + len, 7);
-        let disk = FaultDisk::new(1);
+        let disk = new_disk(1);
         let found = Log::examine(Arc::new(disk.clone()), Config::new("/log", "/run")).unwrap();
         let meta = Meta { term: Term(4), vote: Some(3), host: host.into() };
         found.open(meta).unwrap().close().unwrap();

@@ -4,12 +4,12 @@ use raft::StateRole;
 use raft::eraftpb::ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
 use raft::eraftpb::{ConfChange, MessageType};
 use tidemark_log::{Disk, FaultDisk};
-use tidemark_log_raft_rs::Start;
+use tidemark_log_raft_rs::{Awaited, Start};
 
-use crate::cluster::{Cluster, settings, try_open};
+use crate::cluster::{Cluster, new_disk, settings, try_open};
 
 /// Member 0 leads, and all are confirmed. The disk is a snapshot of member 1's.
-fn running() -> (Cluster, FaultDisk) {
+pub fn running() -> (Cluster, FaultDisk) {
     let mut cluster = Cluster::new(1);
     cluster.elect(0);
     cluster.wait();
@@ -18,12 +18,12 @@ fn running() -> (Cluster, FaultDisk) {
     (cluster, snapshot)
 }
 
-fn boot_on(cluster: &mut Cluster, member: usize, snapshot: FaultDisk) {
+pub fn boot_on(cluster: &mut Cluster, member: usize, snapshot: FaultDisk) {
     cluster.members[member].disk = snapshot;
     cluster.restart(member, Start::Restart, FaultDisk::power_loss);
 }
 
-fn assert_heals(cluster: &mut Cluster) {
+pub fn assert_heals(cluster: &mut Cluster) {
     cluster.members.iter_mut().for_each(|member| member.cut_off = false);
     cluster.wait().unwrap();
     cluster.assert_nothing_is_lost();
@@ -100,12 +100,6 @@ fn bare_majority_founds_a_cluster_and_serves_after_a_reboot_once_it_is_vouched_f
     assert_eq!(cluster.members[1].state, b"sold");
 }
 
-fn reach_only(cluster: &mut Cluster, members: &[usize]) {
-    for (number, member) in cluster.members.iter_mut().enumerate() {
-        member.cut_off = !members.contains(&number);
-    }
-}
-
 /// Delivers what has been sent, and then takes all that this causes, without delivering it.
 fn one_hop(cluster: &mut Cluster) {
     let mut sent = Vec::new();
@@ -146,11 +140,11 @@ fn old_member_elects_nobody_with_one_that_has_missed_the_commit_of_a_promotion()
     while cluster.members[0].position.get_conf_state().voters.len() < 3 {
         one_hop(&mut cluster);
     }
-    reach_only(&mut cluster, &[0, 2]);
+    cluster.reach_only(&[0, 2]);
     cluster.run_until_idle();
     let snapshot = cluster.members[0].disk.fork();
     cluster.write(0, b"sold");
-    reach_only(&mut cluster, &[0, 1]);
+    cluster.reach_only(&[0, 1]);
     boot_on(&mut cluster, 0, snapshot);
     cluster.restart(1, Start::Restart, |_| {});
     assert_eq!(cluster.wait(), None);
@@ -158,17 +152,19 @@ fn old_member_elects_nobody_with_one_that_has_missed_the_commit_of_a_promotion()
 }
 
 #[test]
-fn old_sole_voter_waits_for_its_learners() {
+fn old_sole_voter_waits_for_the_voters_that_its_learners_have_become() {
     let (mut cluster, _) = running();
     cluster.change_members(0, RemoveNode, 2);
     cluster.members.pop();
     cluster.change_members(0, AddLearnerNode, 1);
     cluster.restart(0, Start::Restart, FaultDisk::power_loss);
+    assert_eq!(cluster.wait(), None);
+    cluster.vouch_for(0);
     assert_eq!(cluster.wait(), Some(0));
     let snapshot = cluster.members[0].disk.fork();
     cluster.change_members(0, AddNode, 1);
     cluster.write(0, b"sold");
-    reach_only(&mut cluster, &[0]);
+    cluster.reach_only(&[0]);
     boot_on(&mut cluster, 0, snapshot);
     assert_eq!(cluster.wait(), None);
     assert_heals(&mut cluster);
@@ -180,12 +176,12 @@ fn vote_does_not_outlive_the_rollback_of_its_disk() {
     let snapshot = cluster.members[2].disk.fork();
     hand_over(&mut cluster);
     let late: Vec<_> = cluster.network.iter().filter(|it| it.to == 4).cloned().collect();
-    reach_only(&mut cluster, &[1, 2]);
+    cluster.reach_only(&[1, 2]);
     one_hop(&mut cluster);
     let duplicate = cluster.network.clone();
     cluster.run_until_idle();
     boot_on(&mut cluster, 2, snapshot);
-    reach_only(&mut cluster, &[1, 3]);
+    cluster.reach_only(&[1, 3]);
     cluster.network = late;
     cluster.run_until_idle();
     for vote in duplicate {
@@ -204,10 +200,10 @@ fn old_member_does_not_lead_a_term_twice() {
         one_hop(&mut cluster);
     }
     let term = cluster.node(1).raft.term;
-    reach_only(&mut cluster, &[1, 4]);
+    cluster.reach_only(&[1, 4]);
     cluster.write(1, b"never committed");
     boot_on(&mut cluster, 1, snapshot);
-    reach_only(&mut cluster, &[0, 1, 2, 3]);
+    cluster.reach_only(&[0, 1, 2, 3]);
     cluster.run_until_idle();
     cluster.node(1).campaign().unwrap();
     cluster.run_until_idle();
@@ -253,24 +249,6 @@ fn recount_takes_no_answer_from_a_later_start() {
 }
 
 #[test]
-fn original_of_a_moved_member_elects_no_leader_without_what_its_copy_acknowledged() {
-    let (mut cluster, original) = running();
-    cluster.restart(1, Start::Moved, FaultDisk::power_loss);
-    let leader = cluster.wait().unwrap();
-    cluster.node(leader).raw_mut().transfer_leader(1);
-    assert_eq!(cluster.wait(), Some(0));
-    reach_only(&mut cluster, &[0, 1]);
-    cluster.write(0, b"sold");
-    reach_only(&mut cluster, &[1, 2]);
-    cluster.members[1].disk = original;
-    for _ in 0..2 {
-        (1..3).for_each(|member| cluster.restart(member, Start::Restart, |_| {}));
-        assert_eq!(cluster.wait(), None);
-    }
-    assert_heals(&mut cluster);
-}
-
-#[test]
 fn old_copy_of_a_sole_voter_that_starts_as_moved_waits_for_what_its_learner_has() {
     let (mut cluster, _) = running();
     cluster.change_members(0, RemoveNode, 2);
@@ -291,33 +269,13 @@ fn emptied_member_elects_nobody_with_a_founder_that_has_no_entry() {
     while cluster.node(0).raft.state != StateRole::Leader {
         one_hop(&mut cluster);
     }
-    reach_only(&mut cluster, &[0, 1]);
+    cluster.reach_only(&[0, 1]);
     cluster.write(0, b"sold");
     assert_eq!(cluster.members[0].state, b"sold");
-    reach_only(&mut cluster, &[1, 2]);
+    cluster.reach_only(&[1, 2]);
     cluster.restart(1, Start::New, |disk| disk.remove_all("/log".as_ref()).unwrap());
     assert_eq!(cluster.wait(), None);
     assert_heals(&mut cluster);
-}
-
-/// This is an open bug, which docs/known-issues.md describes.
-#[test]
-#[should_panic(expected = "the abandoned copy has helped to elect a leader")]
-fn copy_elects_nobody_after_its_move_was_undone() {
-    let (mut cluster, original) = running();
-    cluster.restart(1, Start::Moved, FaultDisk::power_loss);
-    cluster.wait().unwrap();
-    let copy = std::mem::replace(&mut cluster.members[1].disk, original).fork();
-    cluster.restart(1, Start::Restart, |_| {});
-    cluster.wait().unwrap();
-    reach_only(&mut cluster, &[0, 1]);
-    let leader = cluster.wait().unwrap();
-    cluster.write(leader, b"sold");
-    reach_only(&mut cluster, &[1, 2]);
-    cluster.members[1].disk = copy;
-    (1..3).for_each(|member| cluster.restart(member, Start::Restart, |_| {}));
-    cluster.forget_history();
-    assert!(cluster.wait().is_none(), "the abandoned copy has helped to elect a leader");
 }
 
 #[test]
@@ -325,25 +283,35 @@ fn bare_majority_of_new_founders_elects_a_leader_if_it_is_vouched_for() {
     let mut cluster = Cluster::new(1);
     cluster.members[2].cut_off = true;
     for (number, member) in cluster.members[..2].iter_mut().enumerate() {
-        member.disk = FaultDisk::new(number as u64 + 100);
+        member.disk = new_disk(number as u64 + 100);
         member.node =
             try_open(&member.disk, settings(number).vouch_for_disk(), Start::New).unwrap();
     }
     cluster.elect(0);
 }
 
-/// This is an open bug, which docs/known-issues.md describes. The example of version 0.1 did this.
 #[test]
-#[should_panic(expected = "two restarted members of three elect nobody")]
-fn restarted_majority_serves_although_its_runtime_directories_are_on_disk() {
-    let mut cluster = Cluster::new(1);
-    for (number, member) in cluster.members.iter_mut().enumerate() {
-        member.disk = FaultDisk::new(number as u64 + 100);
-        member.node = try_open(&member.disk, settings(number), Start::New).unwrap();
+fn disk_from_before_any_other_member_sells_nothing_again() {
+    let (mut cluster, _) = running();
+    for member in [2, 1] {
+        cluster.change_members(0, RemoveNode, member);
     }
-    cluster.elect(0);
-    cluster.wait();
-    cluster.members[2].cut_off = true;
-    (0..2).for_each(|member| cluster.restart(member, Start::Restart, |_| {}));
-    assert!(cluster.wait().is_some(), "two restarted members of three elect nobody");
+    cluster.reach_only(&[0]);
+    let snapshot = cluster.members[0].disk.fork();
+    for member in [3, 4] {
+        cluster.start_new_member(member as u64 + 100);
+        cluster.change_members(0, AddNode, member);
+        cluster.wait();
+    }
+    cluster.write(0, b"sold");
+    cluster.reach_only(&[0]);
+    boot_on(&mut cluster, 0, snapshot);
+    assert_eq!(cluster.wait(), None);
+    assert_eq!(cluster.node(0).awaited(), Some(Awaited::Vouch));
+    cluster.reach_only(&[0, 3, 4]);
+    cluster.wait().unwrap();
+    assert_eq!(
+        (&cluster.members[0].state[..], cluster.members[0].node.awaited()),
+        (&b"sold"[..], None)
+    );
 }

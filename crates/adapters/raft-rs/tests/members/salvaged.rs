@@ -8,7 +8,7 @@ use raft::eraftpb::{ConfState, Entry, Message, MessageType, Snapshot, SnapshotMe
 use tidemark_log::{Config, Disk, FaultDisk, Index, Log, Position, Salvage, Term};
 use tidemark_log_raft_rs::{Error, Node, Result, Settings, Start};
 
-use crate::cluster::{open, rot_tail, try_open};
+use crate::cluster::{new_disk, open, rot_tail, try_open};
 
 /// The first entry of the second term is at 3.
 const APPLIED: Position = Position { term: Term(2), index: Index(4) };
@@ -37,7 +37,7 @@ fn settle(node: &mut Node) {
 
 /// A sole voter has run four times, and the segment of its second run is gone.
 fn damaged(kept: Kept) -> FaultDisk {
-    let (disk, mut second) = (FaultDisk::new(1), None);
+    let (disk, mut second) = (new_disk(1), None);
     for run in 1..=4 {
         let start = if run == 1 { Start::New } else { Start::Restart };
         let mut node = try_open(&disk, sole_voter(), start).unwrap();
@@ -62,7 +62,7 @@ fn salvage_and_open(disk: &FaultDisk, kept: Kept, base: Position) -> Result<Node
     let disk = disk.fork();
     let salvage = Salvage::scan(Arc::new(disk.clone()), Path::new("/log")).unwrap();
     assert_eq!(salvage.ranges(), [Index(1)..=Index(2), Index(5)..=Index(LAST)]);
-    let config = Config::new("/new", "/new-run");
+    let config = Config::new("/new", "/run/new");
     salvage.write_to(config.clone(), base, |_| Some((0, Bytes::new()))).unwrap();
     let settings = match kept {
         Kept::Snapshot => sole_voter(),
@@ -105,7 +105,7 @@ fn power_cut_while_a_snapshot_replaces_entries_of_a_later_term_leaves_a_member_t
         message.set_msg_type(kind);
         message
     };
-    let disk = FaultDisk::new(1);
+    let disk = new_disk(1);
     let mut node = open(&disk, 0, Start::New);
     let mut append = message(MessageType::MsgAppend, 2, 3);
     for index in 1..=LAST {
@@ -140,7 +140,7 @@ fn sole_voter_that_was_in_doubt_leads_once_it_is_salvaged() {
     let salvage = Salvage::scan(Arc::new(disk.clone()), Path::new("/old")).unwrap();
     salvage.write_to(Config::new("/log", "/run"), Position::default(), |_| None).unwrap();
     for _ in 0..2 {
-        let mut node = try_open(&disk, sole_voter(), Start::Restart).unwrap();
+        let mut node = try_open(&disk, sole_voter().vouch_for_disk(), Start::Restart).unwrap();
         node.campaign().unwrap();
         assert_eq!(node.raft.state, raft::StateRole::Leader);
     }

@@ -39,7 +39,9 @@ pub fn on_tidemark(dir: &Path, ack_after: super::AckAfter) -> Result<Commit> {
     let Opened::Sound(store) = LogStore::open(Arc::new(RealDisk), config, Start::New)? else {
         bail!("a new store is in doubt");
     };
-    let voter = SoleVoter::start(store)?;
+    // The gate of a new sole voter is open, and has no requests to refuse.
+    let settings = store.gate().settings(settings());
+    let voter = SoleVoter::start(store, settings)?;
     Ok(Box::new(move |entries| {
         let _owned_until_the_end = &runtime_dir;
         voter.commit(entries)
@@ -47,8 +49,13 @@ pub fn on_tidemark(dir: &Path, ack_after: super::AckAfter) -> Result<Commit> {
 }
 
 pub fn on_rocksdb(dir: &Path) -> Result<Commit> {
-    let voter = SoleVoter::start(RocksStore::create(dir)?)?;
+    let voter = SoleVoter::start(RocksStore::create(dir)?, settings())?;
     Ok(Box::new(move |entries| voter.commit(entries)))
+}
+
+fn settings() -> openraft::Config {
+    let snapshot_policy = SnapshotPolicy::LogsSinceLast(ENTRIES_PER_SNAPSHOT);
+    openraft::Config { snapshot_policy, ..Default::default() }
 }
 
 struct SoleVoter {
@@ -57,13 +64,12 @@ struct SoleVoter {
 }
 
 impl SoleVoter {
-    fn start(store: impl RaftLogStorage<Types>) -> Result<Self> {
+    fn start(store: impl RaftLogStorage<Types>, settings: openraft::Config) -> Result<Self> {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let snapshot_policy = SnapshotPolicy::LogsSinceLast(ENTRIES_PER_SNAPSHOT);
-        let config = Arc::new(openraft::Config { snapshot_policy, ..Default::default() });
         let raft = runtime.block_on(async {
-            let raft = Raft::new(1, config, NoNetwork, store, Machine::default()).await?;
+            let raft =
+                Raft::new(1, Arc::new(settings), NoNetwork, store, Machine::default()).await?;
             raft.initialize(BTreeMap::from([(1, BasicNode::default())])).await?;
             raft.wait(None).state(ServerState::Leader, "a sole voter leads").await?;
             anyhow::Ok(raft)
