@@ -17,6 +17,9 @@ while a fault run waited for its nodes. The simulator's seeds and scenarios ran 
 
 `cargo test -Zunstable-options --unit-graph` showed the two features. Clippy with `--all-targets` had always shared the tests' RocksDB.
 
+A new clone of 780cc9cc, with only its dependencies already built, passed all of `.ci/run` at the first try: 2,933 tests and 26 expected failures. That took 217 CPU-minutes, and 1,404 s on a machine whose load was 130 to 310.
+RocksDB and the other dependencies add an estimated 60 CPU-minutes, so 32 cores need at least 9 minutes. The longest chain is the main build, and then the strict fault run.
+
 ## What lost
 
 - **One build with mutants for all unit tests,** and a plain one for the programs. It compiles the least. But the unit tests would not run the code that ships, the scenarios could not start before RocksDB is built,
