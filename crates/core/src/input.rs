@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_kv::auth::Policy;
+use tidemark_kv::fork::Evidence;
 use tidemark_kv::{Draft, Prefetched, Progress};
 use tidemark_log::{Entry, Index, Notice, Position};
 use tidemark_replica::{Invitation, Name, RefusedCaller, Replica, SeededNode, Space, Stall};
@@ -101,7 +102,7 @@ pub enum Input<'a, C> {
 
     /// The checkpoint of `Output::FetchCheckpoint` has arrived, and has applied this index. The
     /// host keeps it until `Output::InstallCheckpoint` or `Output::DiscardCheckpoint`.
-    CheckpointFetched(Index),
+    CheckpointFetched(Index, Box<Evidence>),
     /// The checkpoint is now the state, and is durable.
     CheckpointInstalled {
         /// The last entry that it has applied.

@@ -39,6 +39,7 @@ mod commands;
 mod context;
 mod entry;
 mod evaluate;
+pub mod fork;
 mod ops;
 mod prefetch;
 mod recent;

@@ -333,7 +333,9 @@ impl Driver {
                 self.core.handle(Input::LogCorrupt(through));
             }
             Event::CatchUp(CatchUpEvent::Fetched(checkpoint)) => {
-                self.core.handle(Input::CheckpointFetched(checkpoint.progress().position.index));
+                let index = checkpoint.progress().position.index;
+                self.core
+                    .handle(Input::CheckpointFetched(index, checkpoint.evidence().clone().into()));
                 self.fetched = Some(checkpoint);
             }
             Event::CatchUp(CatchUpEvent::FetchFailed) => self.core.handle(Input::CheckpointFailed),

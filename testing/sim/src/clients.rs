@@ -109,7 +109,7 @@ impl tidemark_core::Client for Caller {
 /// Decides when clients call, which machine they call, and what they send.
 pub struct Clients {
     machines: usize,
-    keys: u8,
+    pub keys: u8,
     value_bytes_max: usize,
     gap_max: Time,
     is_stopped: bool,

@@ -94,6 +94,8 @@ pub struct Plan {
     pub segment_size: u64,
     /// Whether ack marks carry the commit. Those of the first release did not, so a crash made it forget seconds of commits.
     pub marks_commits: bool,
+    /// Whether states keep landmarks, as they do from cluster version 12 on.
+    pub keeps_landmarks: bool,
     /// This and the next four are the settings of the same names in the replica's `Config`.
     pub retain_bytes: u64,
     pub pin_bytes_max: u64,
@@ -152,6 +154,7 @@ impl Plan {
             window: 8,
             segment_size: 4 << 10,
             marks_commits: true,
+            keeps_landmarks: true,
             retain_bytes: 1 << 30,
             recent_bytes_max: 1 << 20,
             uncommitted_extra_bytes: 0,
@@ -209,6 +212,7 @@ impl Plan {
             latency: LatencyProfile::draw(rng),
             segment_size: pick(rng, [4 << 10, 4 << 10, 12 << 10, 32 << 10]),
             marks_commits: !seed.is_multiple_of(4),
+            keeps_landmarks: !seed.is_multiple_of(5),
             power_losses_tried: pick(rng, [1, 4]),
             extra_log_bytes: pick(rng, [0, 0, 0, 16 << 10]),
             unreadable_per_mille: pick(rng, [0, 0, 0, 50]),

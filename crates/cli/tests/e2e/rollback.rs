@@ -14,7 +14,7 @@ use tidemark_core::status::Status;
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{assert_says, command, copy, eventually, run, tidemark};
+use crate::program::{assert_says, command, copy, etcdctl, eventually, run, tidemark};
 use crate::sales::{assert_none_set_its_data_aside, await_halt, owner, sell, try_to_sell};
 
 const STARTS_REMEMBERED: usize = 32;
@@ -176,10 +176,8 @@ async fn witnesses_that_have_crashed_halt_and_keep_their_data() {
     assert_witnesses_halt(cluster).await;
 }
 
-#[tokio::test]
-async fn witnesses_that_are_behind_the_leaders_log_halt_and_keep_their_data() {
-    let mut cluster = Cluster::start(5, "").await;
-    take_snapshots(&cluster.nodes[..3]).await;
+/// Makes both sales, and has the three trim their logs beyond the witnesses', which are still frozen.
+async fn sell_twice_and_trim(mut cluster: Cluster) -> Cluster {
     sell_once(&mut cluster).await;
     let last = cluster.nodes[3].status().await.written_index;
     sell_again(&mut cluster).await;
@@ -191,7 +189,36 @@ async fn witnesses_that_are_behind_the_leaders_log_halt_and_keep_their_data() {
     for node in &cluster.nodes[..3] {
         node.await_status("a trim", |it| it.first_index > last + 10).await;
     }
-    assert_witnesses_halt(cluster).await;
+    cluster
+}
+
+#[tokio::test]
+async fn witnesses_that_are_behind_the_leaders_log_halt_and_keep_their_data() {
+    let cluster = Cluster::start(5, "").await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    assert_witnesses_halt(sell_twice_and_trim(cluster).await).await;
+}
+
+/// A witness leads, and usually keeps its term through the snapshots. Only the state that it fetches then shows the rollback.
+/// The snapshots are of stopped nodes, or the three would be in doubt, and wait for the witnesses.
+#[tokio::test]
+async fn relaxed_witnesses_that_are_behind_the_leaders_log_set_their_data_aside() {
+    let mut cluster = Cluster::start(5, "--durability relaxed").await;
+    let line = format!("move-leader {:x}", cluster.nodes[3].status().await.member_id);
+    eventually("a move", async || etcdctl(&cluster.endpoints(), &line).await).await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    join_all(cluster.nodes[..3].iter_mut().map(Node::stop)).await;
+    take_snapshots(&cluster.nodes[..3]).await;
+    cluster.start_all().await;
+    let cluster = sell_twice_and_trim(cluster).await;
+    cluster.nodes[3..].iter().for_each(Node::thaw);
+    for witness in &cluster.nodes[3..] {
+        witness.await_message("setting the log and state aside").await;
+        witness.await_status("ready", |it| it.ready).await;
+        assert!(witness.data_dir.join("state/aside").exists());
+        assert_eq!(owner(witness, "seat").await.unwrap().0, "bob");
+    }
 }
 
 /// The witnesses return while they still remember the `recognised` nodes further along. Those take

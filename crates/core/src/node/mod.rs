@@ -164,8 +164,8 @@ impl<C: Client> Core<C> {
             Input::CompactionPressure(pressure) => router.set_compaction_pressure(pressure),
             Input::StateCorrupt => replica.handle_state_damaged(),
 
-            Input::CheckpointFetched(index) => {
-                let is_wanted = replica.handle_fetched(index);
+            Input::CheckpointFetched(index, evidence) => {
+                let is_wanted = replica.handle_fetched(index, &evidence);
                 let output =
                     if is_wanted { Output::InstallCheckpoint } else { Output::DiscardCheckpoint };
                 router.outbox().push(output);

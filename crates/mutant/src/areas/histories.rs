@@ -81,6 +81,12 @@ macro_rules! histories {
             IgnoreRecordOfUnseated,
             /// A leader goes on although a member has more entries of its term than it has itself.
             IgnoreLongerLog,
+            /// A node takes a checkpoint whose rows contradict its own.
+            IgnoreContradictedRows,
+            /// A node takes a checkpoint whose landmarks contradict its own.
+            IgnoreLandmarks,
+            /// A node that gives up its log for a checkpoint forgets what it held as committed there.
+            ForgetCommitBeforeGap,
         } }
     };
 }

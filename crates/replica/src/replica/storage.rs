@@ -1,6 +1,7 @@
 //! Routes what arrives from this node's own disk: the log's notices, the state's progress, damage
 //! to either, and checkpoints.
 
+use tidemark_kv::fork::Evidence;
 use tidemark_log::{Entry, Index, Notice, Position};
 use tidemark_mutant::mutant;
 
@@ -248,6 +249,7 @@ impl Replica {
             // A node that follows the live log while its checkpoint comes catches up however long
             // the transfer takes.
             tracing::info!(index = skip_to.index.0, "behind the leader's log; following from here");
+            fork::note_gap(&mut self.cx);
             self.reset_log(skip_to);
         }
         self.state.set_behind(&self.cx, None);
@@ -299,7 +301,17 @@ impl Replica {
     ///
     /// The log may have restarted past it meanwhile. Its files are then worth more where they are,
     /// since a newer checkpoint has most of them in common with it.
-    pub fn handle_fetched(&mut self, index: Index) -> bool {
+    pub fn handle_fetched(&mut self, index: Index, evidence: &Evidence) -> bool {
+        if let Some(fork) = fork::find_in_checkpoint(&self.cx, evidence) {
+            // The log may no longer have what the state has applied since its last snapshot.
+            self.cx.actions.push(Action::SnapshotState);
+            self.handle_contradiction(format!(
+                "the state that it has fetched from another member was made from other entries \
+                 than its own, at or before index {fork}"
+            ));
+            self.handle_fetch_ended(false);
+            return false;
+        }
         let is_stale = index < self.state.useful(&self.cx);
         if is_stale {
             tracing::info!(
@@ -317,6 +329,9 @@ impl Replica {
         tracing::info!(index = position.index.0, "installed a checkpoint");
         self.state.note_installed(position.index);
         self.audit.forget_own();
+        if self.cx.identity.committed_before_gap.take().is_some() {
+            self.cx.request_save(Urgency::Lazy);
+        }
         self.take_up_state(position, membership);
         self.acknowledge_commit_index();
     }

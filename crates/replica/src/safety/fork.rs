@@ -8,9 +8,11 @@
 //! So whatever names an entry to another node also gives its hash, which [covers](tidemark_kv::link) all
 //! the entries before it. The two make a [`Sample`]. A node acts on no message whose sample differs
 //! from its own log, so the two sides of a fork never vote for, follow or acknowledge each other.
+//! A node whose entries no other log has any more is compared by [the checkpoint](find_in_checkpoint) that it fetches.
 
+use tidemark_kv::fork::Evidence;
 use tidemark_kv::link;
-use tidemark_log::{Mode, Position};
+use tidemark_log::{Index, Mode, Position};
 use tidemark_mutant::mutant;
 
 use crate::ids::Name;
@@ -91,6 +93,26 @@ pub(crate) fn find_in(cx: &mut Context, status: &PeerStatus) -> Option<Position>
     let last = Sample { position: status.last, hash: None };
     let mut samples = samples_in(status).chain([last]);
     samples.find(|it| matches!(judge(cx, *it), Verdict::Forked(_))).map(|it| it.position)
+}
+
+/// An index up to which a checkpoint is proven to have other entries than this node has held as committed.
+///
+/// E has the only copies of some sales. The others are rolled back, sell those slots again, and trim their logs.
+/// If E installed their checkpoint, it would erase the first sales, and tell nobody.
+///
+/// A relaxed node applies only its snapshot after a crash, so those sales may be in the log that it has given up.
+/// A loss that its cluster has reported is no news.
+pub(crate) fn find_in_checkpoint(cx: &Context, evidence: &Evidence) -> Option<Index> {
+    let own = &cx.identity;
+    let logged = own.committed_before_gap.unwrap_or(own.committed);
+    let is_lost = evidence.excludes(logged) && own.losses.covering(logged.index).is_none();
+    evidence.fork().or(is_lost.then_some(logged.index))
+}
+
+/// The log is about to be emptied, and the commit index to jump to entries that nothing links to this node's.
+pub(crate) fn note_gap(cx: &mut Context) {
+    mutant!(ForgetCommitBeforeGap => return);
+    cx.identity.committed_before_gap.get_or_insert(cx.identity.committed);
 }
 
 /// Whether a fork speaks against a disk that stands in for a voter's, and not against the leader. Such a disk has brought its

@@ -158,6 +158,9 @@ pub struct Identity {
     /// start or a recovery which entries are certain.
     #[serde(default)]
     pub committed: Position,
+    /// What `committed` was when it gave up its log for a checkpoint that it has yet to install.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) committed_before_gap: Option<Position>,
     /// The end of its log when it last saw that a member had gone on with other entries.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) contested_at: Option<Index>,
@@ -222,6 +225,7 @@ impl Identity {
             openings: Openings::default(),
             base: None,
             committed: Position::default(),
+            committed_before_gap: None,
             contested_at: None,
             losses: Losses::default(),
             seed: None,

@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use prost::Message;
 use tidemark_formats::ClusterVersion;
+use tidemark_kv::fork::landmark_changes;
 use tidemark_kv::{History, Progress, Quarantine, Table, View, Write, kind, writes_of};
 use tidemark_log::{Entry, Index, Position};
 
@@ -249,7 +250,13 @@ impl Store {
                 }
             }
             blobs.add_entry(entry);
+            let before = progress;
             progress.advance(writes);
+            landmark_changes(before, progress, |change| {
+                if database.cluster_version() >= ClusterVersion::THIRD {
+                    batch.landmark(change);
+                }
+            });
             database.trail.lock().push(progress);
             if progress.is_milestone() {
                 milestones.push(progress);

@@ -3,6 +3,7 @@
 mod answer;
 mod apply;
 mod compare;
+mod fork;
 mod open;
 mod reconcile;
 mod replace;

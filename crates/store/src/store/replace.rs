@@ -52,6 +52,7 @@ impl Store {
             held,
             &self.factory,
         )?;
+        staged.evidence = self.gather_evidence(&staged)?;
         self.keep_dropped_rows(&mut staged, donors)?;
         Ok(staged)
     }

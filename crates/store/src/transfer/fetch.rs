@@ -121,6 +121,7 @@ pub(crate) fn fetch(
         fs::create_dir(target).at(target)?;
         fetch.copy_tables(&incoming, target).map(|()| (listing, Rows::Unchecked))
     });
+    let is_update = matches!(assembled, Ok((_, Rows::Checked)));
     let checked = assembled.and_then(|(listing, rows)| match rows {
         Rows::Checked => Ok(listing),
         Rows::Unchecked => {
@@ -131,7 +132,9 @@ pub(crate) fn fetch(
         }
     });
     drop(fetch);
-    receiver.end_fetch(place, checked)
+    let mut staged = receiver.end_fetch(place, checked)?;
+    staged.is_update = is_update;
+    Ok(staged)
 }
 
 /// Whether it is known that each of the new rows has its value.

@@ -24,6 +24,7 @@ use crc_fast::Digest;
 use rustix::fs::{Advice, fadvise};
 use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
+use tidemark_kv::fork::Evidence;
 
 use super::listing::{LISTING, Listing};
 use super::setbacks::Setbacks;
@@ -75,10 +76,23 @@ pub struct StagedCheckpoint {
     pub(crate) listing: Listing,
     /// The rows of the old state that it has [dropped](super::dropped).
     pub(crate) dropped: Vec<Described>,
+    /// Whether it was made from the old state's rows, and not by a copy of the donor's tables.
+    pub(crate) is_update: bool,
+    pub(crate) evidence: Evidence,
     _claim: Arc<Claim>,
 }
 
 impl StagedCheckpoint {
+    fn new(files: PathBuf, listing: Listing, claim: Arc<Claim>) -> Self {
+        let (dropped, is_update, evidence) = Default::default();
+        Self { files, listing, dropped, is_update, evidence, _claim: claim }
+    }
+
+    /// What shows whether it descends from the state for which it was [fetched](crate::Store::fetch).
+    pub fn evidence(&self) -> &Evidence {
+        &self.evidence
+    }
+
     /// What it has applied.
     pub fn progress(&self) -> Progress {
         self.listing.progress
@@ -152,12 +166,7 @@ impl StateReceiver {
                 self.deleter.delete(&self.directory.incoming().join(FILES))?;
             }
         }
-        Ok(StagedCheckpoint {
-            files: place.database,
-            listing: outcome?,
-            dropped: Vec::new(),
-            _claim: place.claim,
-        })
+        Ok(StagedCheckpoint::new(place.database, outcome?, place.claim))
     }
 
     /// Starts to copy the files of `listing`, keeping those that are already here.
@@ -210,7 +219,7 @@ impl StateReceiver {
         if checked.as_ref().is_err_and(StoreError::is_damage) {
             self.deleter.delete(&path)?;
         }
-        checked.map(|()| StagedCheckpoint { files, listing, dropped: Vec::new(), _claim: claim })
+        checked.map(|()| StagedCheckpoint::new(files, listing, claim))
     }
 
     fn claim(&self) -> Result<Arc<Claim>, StoreError> {

@@ -2,6 +2,7 @@
 //! server's other threads with events on the agenda.
 
 pub mod boot;
+pub mod evidence;
 pub mod log;
 pub mod process;
 pub mod state;

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidemark_core::Input;
+use tidemark_kv::fork::Evidence;
 use tidemark_kv::{Keys, MemoryState, Meta, Refusal, Span, Table, View, Visitor};
 use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
@@ -15,6 +16,7 @@ use tidemark_replica::{DiskId, Kind};
 use crate::agenda::{TICK, Time};
 use crate::clients::Caller;
 use crate::coverage::CoverageMark;
+use crate::host::evidence::{self, Landmarks};
 use crate::host::process::{Process, Work};
 use crate::latency::Latency;
 use crate::trace::{At, detail, note};
@@ -30,6 +32,7 @@ const DONOR_WAIT: Time = 40 * TICK;
 #[derive(Clone, Debug, Default)]
 pub struct State {
     pub memory: MemoryState,
+    pub landmarks: Landmarks,
     /// It once applied something other than the log's entry, so its running hash is wrong.
     pub has_diverged: bool,
     /// A file of it fails its checksum.
@@ -39,6 +42,19 @@ pub struct State {
 impl State {
     pub fn position(&self) -> Position {
         self.memory.progress().position
+    }
+
+    /// What the store finds when it has fetched this `checkpoint`. A corrupt state is no witness.
+    fn evidence_against(&self, checkpoint: &Self) -> Evidence {
+        let donors = checkpoint.landmarks.up_to(checkpoint.memory.progress());
+        if self.is_corrupt {
+            return Evidence { donors, ..Evidence::default() };
+        }
+        Evidence {
+            own: self.landmarks.up_to(self.memory.progress()),
+            donors,
+            contradicted_entry: evidence::contradicted_entry(&self.memory, &checkpoint.memory),
+        }
     }
 }
 
@@ -214,7 +230,8 @@ impl World {
                 self.report(process, Input::CheckpointFailed);
             }
             StateWork::Fetched(_, state) => {
-                process.core.handle(Input::CheckpointFetched(state.position().index));
+                let evidence = process.applier.state.evidence_against(&state).into();
+                process.core.handle(Input::CheckpointFetched(state.position().index, evidence));
                 process.applier.fetched = Some(state);
                 return Ok(true);
             }
@@ -328,7 +345,11 @@ impl World {
             entry.payload = tidemark_kv::Receipt { id: 0, reply: None }.followed_by(&effects);
             applier.state.has_diverged = true;
         }
+        let before = applier.state.memory.progress();
         applier.state.memory.apply(&[entry]).map_err(crash)?;
+        if self.plan.keeps_landmarks {
+            applier.state.landmarks.follow(before, applier.state.memory.progress());
+        }
         if position.index.0.is_multiple_of(HASH_INTERVAL) {
             let progress = applier.state.memory.progress();
             self.report(process, Input::Hash(progress));

@@ -417,6 +417,7 @@ pub fn a_witness_halts_although_the_others_have_repeated_its_term() {
         world.run_for(2 * A_WHILE)?;
         let has_halted = world.node(witness).identity().halt.is_some();
         require!(has_halted, Durability, "the witness gives up the only copy in silence");
+        require!(world.last(witness) == sold, Durability, "the witness has given up its log");
         Ok(())
     });
 }

@@ -109,9 +109,9 @@ pub fn a_relaxed_witness_keeps_its_data_although_it_crashed_soon_after_the_elect
     keeps_its_data_unless(Mutant::SaveCommitTermLate, Twist::EarlyCrash);
 }
 
-/// A known issue. No term was opened twice, and a relaxed node does not record where its terms have ended.
+/// Only the log has the lost writes when the power fails.
 #[test]
-#[should_panic(expected = "it erases the only copy")]
-fn a_relaxed_witness_keeps_its_data_although_no_term_was_repeated() {
-    assert!(keeps_its_data(Twist::SkippedTerms, None).unwrap(), "it erases the only copy");
+pub fn a_relaxed_witness_keeps_its_data_although_no_term_was_repeated() {
+    keeps_its_data_unless(Mutant::ForgetCommitBeforeGap, Twist::SkippedTerms);
+    keeps_its_data_unless(Mutant::IgnoreLandmarks, Twist::SkippedTerms);
 }

@@ -3,7 +3,7 @@
 //! Its comment gives a correct run in which the nodes that act see exactly the same.
 //!
 //! One more such test is beside the code that it shares:
-//! `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed`.
+//! `a_witness_notices_a_short_fork_within_its_term_whose_rows_were_all_overwritten`.
 
 use bytes::BytesMut;
 use tidemark_core::Operation;
@@ -100,7 +100,8 @@ fn witness_of_writes_returns(
     bring_back: fn(&mut World, usize) -> Checked,
 ) -> Checked {
     let plan = Plan { seed, retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
-    let world = &mut World::new(plan);
+    // The record of terms must do by itself.
+    let world = &mut World::new(Plan { keeps_landmarks: false, ..plan });
     world.clients.stop();
     world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
     let [old @ .., witness] = world.come_to_rest::<3>()?;

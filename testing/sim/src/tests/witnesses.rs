@@ -131,8 +131,9 @@ pub fn a_witness_with_an_empty_log_takes_no_entry_before_it_has_compared() {
     });
 }
 
-/// The leader and its follower are restored with their memory, so the term and its opening are the same.
-fn fork_within_term(world: &mut World, trims: bool) -> Checked {
+/// The leader and its follower are restored with their memory, so the term and its opening are the same. They trim
+/// their logs if they are given so many slots to overwrite. Returns the witness, and its last entry.
+fn fork_within_term(world: &mut World, overwritten: Option<u8>) -> Checked<(usize, Position)> {
     let ([first, second, witness], mut images) = world.rest_and_take_images::<3>()?;
     let (old, snapshot) = ([second, first], world.history.last_committed());
     let base = empty_log(world, first, witness)?;
@@ -146,8 +147,10 @@ fn fork_within_term(world: &mut World, trims: bool) -> Checked {
     forget_after(world, snapshot, witness);
     world.write(first, 60)?;
     assert_eq!(world.last(first), base);
-    if trims {
+    if let Some(keys) = overwritten {
+        world.clients.keys = keys;
         world.write(first, 60)?;
+        world.clients.keys = world.plan.keys;
     } else {
         world.plan.retain_bytes = 1 << 30;
     }
@@ -156,21 +159,41 @@ fn fork_within_term(world: &mut World, trims: bool) -> Checked {
 
     world.network.remove_filter();
     world.isolate_only(&[]);
-    require_halted_at(world, witness, base)
+    Ok((witness, base))
 }
 
 #[test]
 pub fn a_witness_with_an_empty_log_notices_a_fork_within_its_term() {
     catches(Mutant::ForgetHashOfBase, Promise::Durability, &trimming(), |world| {
-        fork_within_term(world, false)
+        let (witness, last) = fork_within_term(world, None)?;
+        require_halted_at(world, witness, last)
     });
 }
 
-/// No member still has a hash at the witness's last position. It sees what it would if it had only been away.
+/// The witness follows the live log while it fetches, so only its state still has the first sales.
+fn keeps_its_state(world: &mut World, overwritten: u8) -> Checked {
+    let (witness, last) = fork_within_term(world, Some(overwritten))?;
+    world.run_for(2 * A_WHILE)?;
+    let stored = world.disks[witness].snapshot.position();
+    require!(stored == last, Durability, "the witness has taken the others' state");
+    let has_halted = world.node(witness).identity().halt.is_some();
+    require!(has_halted, Durability, "the witness has the only copies, and tells nobody");
+    Ok(())
+}
+
+/// No member still has a hash at the witness's last position, but some of the second sales are still in the rows.
 #[test]
-#[should_panic(expected = "the witness has taken the others' entries")]
-fn a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed() {
-    heals(&trimming(), |world| fork_within_term(world, true));
+pub fn a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed() {
+    catches(Mutant::IgnoreContradictedRows, Promise::Durability, &trimming(), |world| {
+        keeps_its_state(world, 1)
+    });
+}
+
+/// The fork is between two milestones, and has left no row. The witness sees what it would if it had only been away.
+#[test]
+#[should_panic(expected = "the witness has taken the others' state")]
+fn a_witness_notices_a_short_fork_within_its_term_whose_rows_were_all_overwritten() {
+    heals(&trimming(), |world| keeps_its_state(world, world.plan.keys));
 }
 
 /// No append arrives, as when each is dropped for a fork that lies after the witness's last commit.

@@ -16,6 +16,7 @@
 //! 's'                index               in a seed only: the first revision that may be lost
 //! 'u'                (len first len last)*   in a seed only: the keys among which a rescue could not read
 //! 'u' 'e'            a quarantine        in a seed only: the leases and keys whose ends may not have committed
+//! 'v' index kind     term index hash     from cluster version 12: a [landmark](tidemark_kv::fork), whose index is big-endian
 //! 'z'                'k' key | 'l'       where the backfill of hashes goes on, or that it has finished
 //! '{' index ...      creations and deletions     a page of a list that serves [counts](super::counts)
 //! '|'                buckets             the counts of the keys
@@ -36,6 +37,7 @@
 use bytes::{Buf, Bytes};
 use prost::encoding::encode_varint;
 use tidemark_formats::{ClusterVersion, STATE, made_up};
+use tidemark_kv::fork::LandmarkChange;
 use tidemark_kv::{
     Clear, Content, Membership, Meta, Opening, Progress, Quarantine, Row, Table, ValueId, Write,
 };
@@ -60,6 +62,7 @@ pub(crate) const RENUMBERING_KEY: &[u8] = b"r";
 pub(crate) const FIRST_LOST_KEY: &[u8] = b"s";
 pub(crate) const GAPS_KEY: &[u8] = b"u";
 pub(crate) const ENDED_LEASES_KEY: &[u8] = b"ue";
+pub(crate) const LANDMARK: u8 = b'v';
 pub(crate) const BACKFILL_KEY: &[u8] = b"z";
 /// The records from here on serve counts. They follow from the rows, and a state without them loses only speed.
 pub(crate) const LIST: u8 = b'{';
@@ -363,9 +366,21 @@ impl Batch {
         self.changes.put(OPENING_KEY, &self.value);
     }
 
-    pub fn progress(&mut self, Progress { position, hash }: Progress) {
+    pub fn progress(&mut self, progress: Progress) {
+        self.put_progress(PROGRESS_KEY, progress);
+    }
+
+    pub fn landmark(&mut self, (index, kind, progress): LandmarkChange) {
+        let key = [&[LANDMARK][..], &index.0.to_be_bytes(), &[kind as u8]].concat();
+        match progress {
+            Some(progress) => self.put_progress(&key, progress),
+            None => self.changes.delete(&key),
+        }
+    }
+
+    fn put_progress(&mut self, key: &[u8], Progress { position, hash }: Progress) {
         self.fill(&[position.term.0, position.index.0, hash], &[]);
-        self.changes.put(PROGRESS_KEY, &self.value);
+        self.changes.put(key, &self.value);
     }
 
     fn fill(&mut self, numbers: &[u64], tail: &[u8]) {

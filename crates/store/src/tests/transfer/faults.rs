@@ -805,7 +805,7 @@ fn the_values_of_another_history_are_not_kept_although_their_crcs_are_the_same()
             node.files("/db-", ".sst").iter().for_each(|table| fs::remove_file(table).unwrap());
         }
         assert_eq!(ours.start(0), !is_damaged);
-        ours.install(0, &ours.wire(&[1]));
+        ours.install_over_fork(0, &ours.wire(&[1]), !is_damaged);
     }
 }
 

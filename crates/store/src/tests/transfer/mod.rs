@@ -5,6 +5,7 @@
 
 mod crashes;
 mod faults;
+mod forks;
 mod model;
 mod returns;
 mod safety;
@@ -319,7 +320,14 @@ impl Cluster {
 
     /// Fetches a state and installs it. It must be whole without any help from a peer.
     fn install(&self, node: usize, wire: &Wire<'_>) -> Traffic {
+        self.install_over_fork(node, wire, false)
+    }
+
+    /// Likewise, for a node that may have applied another history.
+    fn install_over_fork(&self, node: usize, wire: &Wire<'_>, is_forked: bool) -> Traffic {
         let staged = self.fetch(node, wire).unwrap();
+        let fork = staged.evidence().fork();
+        assert!(is_forked || fork.is_none(), "neither damage nor an absence is a fork: {fork:?}");
         assert_eq!(self.nodes[node].store().install(staged), Ok(true));
         assert_eq!(self.unreadable(node), []);
         wire.traffic.lock().clone()

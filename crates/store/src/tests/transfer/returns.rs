@@ -223,7 +223,7 @@ pub(super) fn all_rows_are_the_donors(seed: u64) {
             _ => compact(&cluster, node, numbers),
         }
     }
-    let sent = cluster.install(0, &cluster.wire(&[1]));
+    let sent = cluster.install_over_fork(0, &cluster.wire(&[1]), forked_entries > 0);
     assert!(sent.table_bytes == 0 || forked_entries > 0);
     assert!(shared_records(&cluster.nodes[0]) == shared_records(&cluster.nodes[1]));
     cluster.assert_nothing_leaks(0..1);
@@ -255,7 +255,8 @@ pub(super) fn a_few_differing_rows_are_found(seed: u64) {
         cluster.put([KEYS + 1], 1..2);
         compact(&cluster, rng.usize(..2), number..number + 1);
     }
-    assert_eq!(cluster.install(0, &cluster.wire(&[1])).table_bytes > 0, is_forked);
+    let sent = cluster.install_over_fork(0, &cluster.wire(&[1]), is_forked);
+    assert_eq!(sent.table_bytes > 0, is_forked);
     assert!(shared_records(&cluster.nodes[0]) == shared_records(&cluster.nodes[1]));
 }
 

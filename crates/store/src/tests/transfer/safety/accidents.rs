@@ -234,7 +234,7 @@ impl Run {
             forked.apply(&fork.log).unwrap();
             drop(store.fetch(&forked, FetchPlan::default()).unwrap());
         }
-        cluster.install(node, &cluster.wire(&[donor]));
+        cluster.install_over_fork(node, &cluster.wire(&[donor]), true);
     }
 
     /// Entries are applied between the backfill's read of some rows and its write.
