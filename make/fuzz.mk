@@ -1,4 +1,4 @@
-.PHONY: request-fuzz entry-fuzz
+.PHONY: request-fuzz entry-fuzz challenge-fuzz
 
 FUZZ_SECONDS ?= 600
 
@@ -10,3 +10,7 @@ request-fuzz:
 # The payloads of entries.
 entry-fuzz:
 	cd crates/server && cargo fuzz run --sanitizer none entry -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
+
+# The messages by which a recovered cluster proves itself outside TLS.
+challenge-fuzz:
+	cd crates/server && cargo fuzz run --sanitizer none challenge -- -max_len=1024 -timeout=5 -max_total_time=$(FUZZ_SECONDS)

@@ -98,6 +98,18 @@ fn summary(found: tidemark_log::Result<Inspection>) -> Value {
         "closed_cleanly": log.closed,
         "verdict": verdict,
         "reason": reason,
-        "identity": serde_json::from_slice::<Value>(&meta.host).ok(),
+        "identity": serde_json::from_slice(&meta.host).ok().map(without_secret),
     })
+}
+
+/// This output goes into bug reports, and the cluster's secret must not.
+fn without_secret(value: Value) -> Value {
+    match value {
+        Value::Object(fields) => {
+            let shown = fields.into_iter().filter(|(name, _)| name != "secret");
+            shown.map(|(name, value)| (name, without_secret(value))).collect()
+        }
+        Value::Array(values) => values.into_iter().map(without_secret).collect(),
+        other => other,
+    }
 }

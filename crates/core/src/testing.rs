@@ -151,6 +151,7 @@ pub fn replica_config(seed: u64) -> Config {
         uncommitted_extra_bytes: 0,
         backlog_bytes_max: 1 << 20,
         lag_entries_max: 1024,
+        spare_secret: tidemark_replica::Secret([1; 16]),
         seed,
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidemark_formats::ClusterVersion;
 use tidemark_log::Mode;
 
-use crate::{Host, MachineRecord, Name};
+use crate::{Host, MachineRecord, Name, Secret};
 
 /// Ticks in the shortest election timeout. The host picks the length of a tick.
 pub const ELECTION_TICKS: u64 = 12;
@@ -62,6 +62,8 @@ pub struct Config {
     pub lag_entries_max: u64,
     /// The source of every random choice. It must differ from boot to boot.
     pub seed: u64,
+    /// The cluster's secret, if this node is the first to need one. Nobody may be able to guess it.
+    pub spare_secret: Secret,
 }
 
 impl Config {

@@ -73,6 +73,7 @@ pub use saved::loss::{Loss, Losses};
 pub use saved::membership::{ClusterConfig, Lineage, Member, Membership, Role, Vacancy};
 pub use saved::progress::{CommitStatus, Progress};
 pub use saved::record::MachineRecord;
+pub use saved::secret::Secret;
 pub use saved::seed::Seed;
 pub use serving::waiting::Waiting;
 pub use serving::watch_limit::{WatchLimit, WatchRefusal};

@@ -69,6 +69,7 @@ fn config(mode: Mode, nodes: u64) -> Config {
         uncommitted_extra_bytes: 0,
         backlog_bytes_max: 1000,
         lag_entries_max: 2,
+        spare_secret: crate::Secret([1; 16]),
         seed: 0,
     }
 }

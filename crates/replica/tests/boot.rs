@@ -39,6 +39,7 @@ fn config(mode: Mode) -> Config {
         uncommitted_extra_bytes: 0,
         backlog_bytes_max: 0,
         lag_entries_max: 0,
+        spare_secret: tidemark_replica::Secret([1; 16]),
         seed: 1,
     }
 }

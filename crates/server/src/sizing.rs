@@ -155,6 +155,7 @@ impl Config {
             backlog_bytes_max: self.queue_bytes_max(),
             lag_entries_max: 10_000,
             seed,
+            spare_secret: tidemark_replica::Secret(crate::peer::unpredictable()),
         }
     }
 

@@ -233,6 +233,7 @@ fn replica_config() -> tidemark_replica::Config {
         uncommitted_extra_bytes: 0,
         backlog_bytes_max: 0,
         lag_entries_max: 0,
+        spare_secret: tidemark_replica::Secret([1; 16]),
         seed: 0,
     }
 }

@@ -21,6 +21,7 @@ use crate::program::within_limit;
 const PREFACE_BYTES: usize = 9;
 const TRANSFER_PURPOSE: u8 = 2;
 const VALUES_PURPOSE: u8 = 3;
+pub const CHALLENGE_PURPOSE: u8 = 5;
 const FRAME_HEADER_BYTES: usize = 12;
 
 /// The bytes with which a node opens a connection to a peer.

@@ -9,12 +9,16 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tidemark_core::status::Status;
 use tidemark_etcd::Tls;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::cluster::Cluster;
-use crate::intruder::{Intruder, Opening};
+use crate::intruder::{CHALLENGE_PURPOSE, Intruder, Opening};
 use crate::members::{add_member, await_voters};
 use crate::node::Node;
-use crate::program::{assert_says, command, etcdctl, eventually, init, run, tidemark};
+use crate::program::{
+    assert_says, command, etcdctl, eventually, init, run, tidemark, within_limit,
+};
 use crate::sales::await_halt;
 use crate::tls::authority;
 
@@ -377,6 +381,71 @@ async fn under_tls_a_seed_makes_a_cluster_and_a_member_that_was_left_out_halts()
     cluster.start_new("").await;
     old.start();
     await_halt(&old, "has been replaced").await;
+    cluster.assert_nothing_is_lost().await;
+}
+
+/// The old nodes are a majority, and cannot shake hands with the new cluster in either case.
+#[tokio::test]
+async fn a_successor_under_a_new_authority_or_without_tls_halts_the_old_majority() {
+    for has_tls in [true, false] {
+        let (old_ca, new_ca) = (Authority::new(), Authority::new());
+        let mut cluster = old_ca.start_cluster("").await;
+        cluster.write(3, 10).await;
+        let backup = cluster.dir.path().join("backup");
+        let line = format!("backup {} --endpoints {}", backup.display(), cluster.endpoints());
+        tidemark(&line).await.unwrap();
+        cluster.nodes.iter_mut().for_each(Node::kill);
+        let mut old = cluster.nodes.split_off(1);
+        cluster.nodes[0].wipe();
+        cluster.nodes[0].restore(&backup).await.unwrap();
+        new_ca.issue("n1", &["127.0.0.1", "n1"], 2999);
+        let flags = if has_tls { new_ca.peer_flags("n1") } else { String::new() };
+        Cluster::list_as_members(&mut cluster.nodes, &flags);
+        cluster.start_new("").await;
+
+        let elections = |nodes: &[Node]| -> usize {
+            nodes.iter().map(|node| node.messages().matches("elected leader").count()).sum()
+        };
+        let earlier = elections(&old);
+        old.iter_mut().for_each(Node::start);
+        for node in &old {
+            await_halt(node, "has been replaced").await;
+        }
+        assert!(elections(&old) <= earlier, "they served before they halted");
+        cluster.assert_nothing_is_lost().await;
+        let line = format!("inspect {} --json", old[0].data_dir.display());
+        assert!(!tidemark(&line).await.unwrap().contains("secret"));
+    }
+}
+
+/// Anybody can listen at the address of a member that is down, and knows where a rehearsal runs.
+#[tokio::test]
+async fn a_stranger_that_relays_a_members_address_to_a_rehearsal_halts_nobody() {
+    let ca = Authority::new();
+    let mut cluster = ca.start_cluster("").await;
+    cluster.write(3, 10).await;
+    cluster.assert_nothing_is_lost().await;
+    cluster.nodes[2].stop().await;
+    let mut rehearsal = Cluster::plan(1, "127.0.0.1", "");
+    let backup = cluster.dir.path().join("backup");
+    let line = format!("backup {} --endpoints {}", backup.display(), cluster.endpoints());
+    eventually("a backup", async || tidemark(&line).await).await;
+    rehearsal.nodes[0].restore(&backup).await.unwrap();
+    rehearsal.start_new("").await;
+
+    let stranger = TcpListener::bind(&cluster.nodes[2].peer).await.unwrap();
+    let mut challenges = 0;
+    while challenges < 6 {
+        let (mut caller, _) = within_limit("a call", stranger.accept()).await.unwrap();
+        let mut callee = TcpStream::connect(&rehearsal.nodes[0].peer).await.unwrap();
+        let mut preface = [0; 9];
+        if caller.read_exact(&mut preface).await.is_ok() {
+            callee.write_all(&preface).await.unwrap();
+            challenges += usize::from(preface[8] == CHALLENGE_PURPOSE);
+            let _ = tokio::io::copy_bidirectional(&mut caller, &mut callee).await;
+        }
+    }
+    cluster.write(3, 10).await;
     cluster.assert_nothing_is_lost().await;
 }
 

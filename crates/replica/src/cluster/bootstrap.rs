@@ -348,8 +348,10 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
         first.seeded = Some(seed.lineage(first.position.index, epoch));
         first.losses = seed.losses(first.position.index);
         first.former_names.clone_from(&seed.names);
+        first.secret = seed.secret;
         first.voters_min = if seats > 1 { seats / 2 + 1 } else { 0 };
     }
+    crate::safety::fence::give_secret(cx, &mut first);
     first
 }
 

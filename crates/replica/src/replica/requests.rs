@@ -181,6 +181,7 @@ impl Replica {
         next.note_former_names(names.chain(&self.cx.identity.known_names).cloned());
         next.note_former_seats(current);
         next.losses.merge(&self.cx.identity.losses);
+        crate::safety::fence::give_secret(&self.cx, &mut next);
         next.position = Position { term: self.term(), index: self.next_index() };
         let leadership = self.leadership.as_mut().expect("only a leader proposes");
         leadership.propose(&mut self.cx, Kind::Membership, next.encode());

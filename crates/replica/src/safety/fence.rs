@@ -8,6 +8,9 @@
 //! on other ports, for a rehearsal, stops nobody. If the old nodes cannot reach any node of the new
 //! cluster, nothing stops them but the operator.
 //!
+//! A successor says so in its hello, under TLS. If it has another authority, it proves instead that it has
+//! the cluster's [secret](give_secret).
+//!
 //! A rehearsal is a successor too, and may come to answer at a member's address by mistake. A node
 //! cannot tell it from a real successor with other names and addresses, so no restart ends the halt. It ends
 //! with [`recover --resume`](crate::resume), or once a member says that the member at that address
@@ -17,6 +20,7 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_formats::ClusterVersion;
 use tidemark_mutant::mutant;
 
 use crate::address::is_same_address;
@@ -103,6 +107,16 @@ impl Fence {
     }
 }
 
+/// Every membership from cluster version 12 on has a secret, and keeps the one that it has inherited.
+///
+/// The new cluster has a new members' authority, so the three cannot shake hands with it. If they halted for
+/// that alone, any stranger at a member's address could stop a sound cluster.
+pub(crate) fn give_secret(cx: &Context, membership: &mut Membership) {
+    if membership.version >= ClusterVersion::THIRD {
+        membership.secret.get_or_insert(cx.config.spare_secret);
+    }
+}
+
 /// A halt was a mistake if the cluster has removed the member at whose address the successor answered.
 ///
 /// C is away while E is removed, and E's machine is then used for a rehearsal. C returns, and dials E
@@ -170,6 +184,19 @@ mod tests {
         later.members[1].peer_address = "elsewhere:1".into();
         later.note_former_seats(cx.membership());
         assert!(is_lifted_by(&cx, &later));
+    }
+
+    #[test]
+    fn a_membership_gets_a_secret_only_once_and_not_before_its_version_allows() {
+        let (cx, inherited) = (context(Mode::Strict, 3), Some(crate::Secret([9; 16])));
+        let secret_at = |version, secret| {
+            let mut membership = Membership { version, secret, ..Membership::default() };
+            give_secret(&cx, &mut membership);
+            membership.secret
+        };
+        assert_eq!(secret_at(ClusterVersion::SECOND, None), None);
+        assert_eq!(secret_at(ClusterVersion::THIRD, None), Some(cx.config.spare_secret));
+        assert_eq!(secret_at(ClusterVersion::THIRD, inherited), inherited);
     }
 
     #[test]

@@ -255,6 +255,7 @@ impl Identity {
         let mut seed = Seed::of_state(&self.membership, last).filter(|_| last.index.0 > 0)?;
         seed.earlier_losses.merge(&self.losses);
         seed.version = self.cluster_version();
+        seed.secret = seed.secret.or(self.pending.iter().find_map(|it| it.secret));
         mutant!(ReportLossFromLogEnd => return Some(seed));
         seed.first_lost = first_lost;
         mutant!(TrustLossesOfLog => return Some(seed));

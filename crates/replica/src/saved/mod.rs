@@ -12,6 +12,7 @@
 //! | `membership` | Who the members are |
 //! | `progress` | How far along a node is |
 //! | `record` | What the machine remembers outside the disk |
+//! | `secret` | What a recovered cluster proves itself by |
 //! | `seed` | What a recovery hands to a new cluster |
 
 pub(crate) mod doubt;
@@ -24,4 +25,5 @@ pub(crate) mod lost_time;
 pub(crate) mod membership;
 pub(crate) mod progress;
 pub(crate) mod record;
+pub(crate) mod secret;
 pub(crate) mod seed;

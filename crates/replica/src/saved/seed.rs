@@ -13,6 +13,7 @@ use tidemark_mutant::mutant;
 use crate::ids::Name;
 use crate::saved::loss::{Loss, Losses};
 use crate::saved::membership::{Lineage, Membership, is_zero};
+use crate::saved::secret::Secret;
 
 /// How far the revisions jump if the clock is too far behind to supply a first index.
 const JUMP_WITHOUT_CLOCK: u64 = 1 << 32;
@@ -59,6 +60,9 @@ pub struct Seed {
     /// It is not sent either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_contested: Option<Index>,
+    /// That cluster's secret, which is not sent either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) secret: Option<Secret>,
 }
 
 impl Seed {
@@ -76,6 +80,7 @@ impl Seed {
             epoch: membership.cluster?.epoch,
             spans_digest: None,
             first_contested: None,
+            secret: membership.secret,
         })
     }
 

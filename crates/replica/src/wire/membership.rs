@@ -5,11 +5,33 @@ use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Position};
 
 use super::carry::{Carries, wire_enum, wire_struct};
-use crate::{DiskId, Losses, Name};
+use crate::{DiskId, Losses, Name, Secret};
+
+/// A [membership](crate::Membership) on the wire.
+///
+/// Its secret travels as one more former seat, whose address has no port. A field of its own would keep an
+/// earlier program from reading the version, and so from saying why it must stop.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Membership(Fields);
+
+impl Carries<crate::Membership> for Membership {
+    fn pack(membership: &crate::Membership) -> Self {
+        let mut fields = Fields::pack(membership);
+        fields.former_seats.extend(membership.secret.map(|it| ("secret".into(), it.into())));
+        Self(fields)
+    }
+
+    fn unpack(mut self) -> crate::Membership {
+        let last = self.0.former_seats.last();
+        let secret = last.and_then(|(_, address)| Secret::try_from(address.clone()).ok());
+        self.0.former_seats.pop_if(|_| secret.is_some());
+        crate::Membership { secret, ..self.0.unpack() }
+    }
+}
 
 wire_struct! {
-    /// A [membership](crate::Membership) on the wire.
-    pub Membership carries crate::Membership {
+    Fields carries crate::Membership {
         cluster: Dated<ClusterConfig>,
         position: Position,
         seeded: Dated<Lineage>,
@@ -20,7 +42,7 @@ wire_struct! {
         former_names: Vec<Name>,
         former_seats: Vec<(Name, String)>,
         version: ClusterVersion,
-    }
+    } without secret
 }
 
 wire_struct!(ClusterConfig carries crate::ClusterConfig { cluster_id: u64, mode: Mode, window: u64 } without epoch);

@@ -83,7 +83,7 @@ wire_struct!(Seed carries crate::Seed {
     root: u64,
     earlier_losses: Losses,
     version: ClusterVersion,
-} without names, epoch, spans_digest, first_contested);
+} without names, epoch, spans_digest, first_contested, secret);
 
 wire_struct!(InitRequest carries crate::InitRequest {
     token: InitToken,

@@ -37,6 +37,19 @@ fn a_status_keeps_its_bytes() {
     assert_sent_as(STATUS, include_str!("samples/status.hex"));
 }
 
+#[test]
+fn a_secret_travels_beside_any_former_seats() {
+    for secret in [None, Some(crate::Secret([0; 16])), Some(crate::Secret([0xab; 16]))] {
+        for former_seats in [vec![], vec![("secret".into(), "abc:1".to_owned())]] {
+            let sent = crate::Membership { former_seats, secret, ..Default::default() };
+            let bytes = postcard::to_stdvec(&Membership::pack(&sent)).unwrap();
+            assert_eq!(postcard::from_bytes::<Membership>(&bytes).unwrap().unpack(), sent);
+            assert_eq!(crate::Membership::decode(&sent.encode()).unwrap(), sent);
+            assert!(!format!("{sent:?}").contains("171"));
+        }
+    }
+}
+
 /// That is how an old program learns that it must stop, or that its disk was rolled back.
 #[test]
 fn a_status_of_a_cluster_with_a_later_version_reaches_the_replica() {

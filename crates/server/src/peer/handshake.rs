@@ -3,21 +3,26 @@
 //! The dialler sends a magic number, and one byte for the purpose. Then comes TLS, if it is on, and
 //! then a hello each way. Each side checks that it can read the formats which the other announces.
 //! Whether the two belong to one cluster is for their replicas to find out.
+//! A connection for a [challenge](super::challenge) has neither TLS nor hellos.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::{BufMut, BytesMut};
+use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tidemark_dial::Dialler;
 use tidemark_formats::Announcement;
-use tidemark_replica::{DiskId, Identity, Invitation, Lineage, Name, RefusedCaller, SeededNode};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tidemark_replica::{
+    DiskId, Identity, Invitation, Lineage, Name, RefusedCaller, SeededNode, is_same_address,
+};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::challenge::{self, Challenge};
 use super::frame::{self, Frames, invalid};
 use super::occupants::{Occupants, ProcessId};
 use super::protocol::Protocol;
@@ -44,6 +49,14 @@ pub(crate) enum Purpose {
     Values,
     /// Nothing is sent, and its end is [the news](super::lifeline).
     Lifeline,
+    /// One [challenge](super::challenge), and its response if there is one.
+    Challenge,
+}
+
+impl Purpose {
+    fn preface(self) -> Vec<u8> {
+        [&MAGIC[..], &[self as u8]].concat()
+    }
 }
 
 /// The first message each way. It is a JSON object, so that any two builds can read each other's:
@@ -136,31 +149,79 @@ impl Handshake {
         purpose: Purpose,
         found: &mut Option<SeededNode>,
     ) -> io::Result<(Stream, Hello)> {
-        let address: Address = address.parse().map_err(invalid)?;
-        let seeded = Mutex::new(found);
-        let greet = |socket| self.greet(socket, (name, &address.host), purpose, &seeded);
-        self.dialler.dial((&address.host, address.port), self.timeout, greet).await
+        let Address { host, port } = &address.parse().map_err(invalid)?;
+        let (seeded, lacks_hello) = (Mutex::new(None), AtomicBool::new(false));
+        let greet = async |socket| {
+            let greeted = self.greet(socket, host, purpose).await;
+            let (stream, hello) = greeted.inspect_err(|_| lacks_hello.store(true, Relaxed))?;
+            if hello.seeded.is_some() {
+                *seeded.lock() = hello.seeded;
+            }
+            self.check_answer(name, stream, hello)
+        };
+        let dialled = self.dialler.dial((host, *port), self.timeout, greet).await;
+        let mut seeded = seeded.into_inner();
+        if purpose == Purpose::Control && dialled.is_err() && lacks_hello.into_inner() {
+            seeded = seeded.or(Box::pin(self.challenge(address, (host, *port))).await);
+        }
+        *found = seeded.map(|lineage| SeededNode { lineage });
+        dialled
     }
 
     /// The dialler's side of the handshake, at one of the host's addresses.
     async fn greet(
         &self,
         mut socket: TcpStream,
-        (name, host): (&Name, &str),
+        host: &str,
         purpose: Purpose,
-        found: &Mutex<&mut Option<SeededNode>>,
     ) -> io::Result<(Stream, Hello)> {
         self.configure_socket(&socket, purpose)?;
-        socket.write_all(&[&MAGIC[..], &[purpose as u8]].concat()).await?;
+        socket.write_all(&purpose.preface()).await?;
         let mut stream = self.tls.connect(host, socket).await?;
         let exchange = async {
             send_hello(&mut stream, &self.hello()).await?;
             receive_hello(&mut stream).await
         };
         let hello = exchange.await.map_err(|error| self.tls.explain_hang_up(error))?;
-        if let Some(lineage) = hello.seeded {
-            **found.lock() = Some(SeededNode { lineage });
-        }
+        Ok((stream, hello))
+    }
+
+    /// The lineage that whoever answers at `address` can prove, if this cluster has a secret to ask about.
+    async fn challenge(&self, address: &str, place: (&str, u16)) -> Option<Lineage> {
+        let secret = self.roster.borrow().secret?;
+        let ask = |mut socket: TcpStream| async move {
+            let challenge = Challenge::new(secret, super::unpredictable(), address);
+            socket.write_all(&Purpose::Challenge.preface()).await?;
+            send(&mut socket, challenge.bytes()).await?;
+            let response = receive(&mut socket, challenge::BYTES_MAX).await?;
+            challenge.check(&response).ok_or_else(|| invalid("it proves nothing"))
+        };
+        self.dialler.dial(place, self.timeout, ask).await.ok()
+    }
+
+    /// Responds to the challenge on an accepted connection, if this node's cluster was made from a seed.
+    pub async fn respond(&self, mut socket: TcpStream) -> io::Result<()> {
+        let roster = self.roster.borrow().clone();
+        let Some(successor) = roster.secret.zip(roster.seeded) else { return Ok(()) };
+        let own = [roster.seat.as_deref(), roster.address_of(&self.name)];
+        let is_own = |address: &str| own.iter().flatten().any(|it| is_same_address(it, address));
+        self.with_timeout(async {
+            let received = receive(&mut socket, challenge::BYTES_MAX).await?;
+            match challenge::respond(successor, is_own, &received) {
+                Some(response) => send(&mut socket, &response).await,
+                None => Ok(()),
+            }
+        })
+        .await
+    }
+
+    /// Fails unless the `hello` that a dial has got is that of `name`, and the two nodes accept each other.
+    fn check_answer(
+        &self,
+        name: &Name,
+        stream: Stream,
+        hello: Hello,
+    ) -> io::Result<(Stream, Hello)> {
         hello.formats.check_compatible().map_err(invalid)?;
         if let Some(refusal) = hello.refusal {
             return Err(io::Error::new(io::ErrorKind::InvalidData, TakenForCopy(refusal)));
@@ -193,6 +254,7 @@ impl Handshake {
             Purpose::Transfer,
             Purpose::Values,
             Purpose::Lifeline,
+            Purpose::Challenge,
         ];
         let purpose = purposes.into_iter().find(|it| *it as u8 == preface[MAGIC.len()]);
         let purpose = purpose.filter(|_| preface.starts_with(&MAGIC)).ok_or_else(|| {
@@ -314,20 +376,26 @@ fn peer_of(stream: &Stream, hello: &Hello) -> Peer {
 }
 
 async fn send_hello(stream: &mut Stream, hello: &Hello) -> io::Result<()> {
+    send(stream, &serde_json::to_vec(hello).expect("a hello has no value that JSON lacks")).await
+}
+
+async fn receive_hello(stream: &mut Stream) -> io::Result<Hello> {
+    serde_json::from_slice(&receive(stream, HELLO_BYTES_MAX).await?).map_err(invalid)
+}
+
+async fn send(stream: &mut (impl AsyncWrite + Unpin), body: &[u8]) -> io::Result<()> {
     let mut bytes = BytesMut::new();
-    frame::put(&mut bytes, |out| {
-        serde_json::to_writer(out.writer(), hello).expect("writing to memory cannot fail");
-    });
+    frame::put(&mut bytes, |out| out.extend_from_slice(body));
     stream.write_all(&bytes).await?;
     stream.flush().await
 }
 
-/// Each side sends nothing more until it has the other's hello, so no later byte is swallowed.
-async fn receive_hello(stream: &mut Stream) -> io::Result<Hello> {
-    let mut frames = Frames::new(HELLO_BYTES_MAX);
+/// Each side sends nothing more until it has the other's frame, so no later byte is swallowed.
+async fn receive(stream: &mut (impl AsyncRead + Unpin), bytes_max: usize) -> io::Result<Bytes> {
+    let mut frames = Frames::new(bytes_max);
     loop {
         if let Some(body) = frames.take()? {
-            return serde_json::from_slice(&body).map_err(invalid);
+            return Ok(body);
         }
         frames.fill(stream).await?;
     }

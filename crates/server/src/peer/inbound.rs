@@ -121,6 +121,9 @@ impl PeerListener {
         let runtime = match purpose {
             Purpose::Control | Purpose::Bulk => &self.threads.driver,
             Purpose::Transfer | Purpose::Values => &self.catch_up.runtime,
+            Purpose::Challenge => {
+                return hold(&self.handshaking, from.ip(), self.handshake.respond(socket)).await;
+            }
             Purpose::Lifeline => {
                 let lifeline = socket.as_fd().try_clone_to_owned()?;
                 let (_, peer) = self.greet(socket, from).await?;

@@ -10,6 +10,7 @@
 //!
 //! `outbound` dials and `inbound` accepts. Both begin with a `handshake`, in which `roster` checks
 //! the peer's certificate and `occupants` checks that the peer is not a copy of a member.
+//! If a handshake fails, a `challenge` finds out whether a recovered cluster answers there.
 //! `receiver` says which thread reads. `catch_up` and `transfer` help a member that has fallen behind.
 //! `comparison` looks for rows that differ between members, and `tail` for the bad entries of a log that was cut.
 //! `lifeline` and `acceptor` show a follower at once that its leader has been killed.
@@ -17,6 +18,7 @@
 mod acceptor;
 pub(crate) mod base_entry;
 pub(crate) mod catch_up;
+mod challenge;
 pub(crate) mod comparison;
 mod frame;
 mod handshake;
@@ -49,6 +51,13 @@ pub(crate) use self::inbound::PeerListener;
 pub(crate) use self::outbound::Links;
 pub(crate) use self::receiver::Receiver;
 pub(crate) use self::roster::{Peer, RosterPublisher};
+
+/// Bytes from the kernel's generator. TLS cannot work without that either.
+pub(crate) fn unpredictable<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the kernel gives random numbers");
+    bytes
+}
 
 /// What the connections report to the driver.
 #[derive(Debug)]

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_log::Position;
-use tidemark_replica::{ClusterConfig, DiskId, Lineage, Name, Replica};
+use tidemark_replica::{ClusterConfig, DiskId, Lineage, Name, Replica, Secret};
 use tokio::sync::watch;
 
 use super::occupants::ProcessId;
@@ -63,6 +63,7 @@ pub(crate) struct Roster {
     members: BTreeMap<DiskId, Name>,
     /// The lineage of this node's cluster, if that was made from a seed.
     pub seeded: Option<Lineage>,
+    pub secret: Option<Secret>,
     /// The peer address that the membership has for this node's name.
     pub seat: Option<String>,
     /// The id of this node's cluster, while that has a leader.
@@ -92,6 +93,7 @@ impl Roster {
             known_names: replica.known_names(),
             members: members.map(|member| (member.disk, member.name.clone())).collect(),
             seeded: replica.identity().membership.seeded,
+            secret: membership.secret,
             former_seats: membership.former_seats.clone(),
             to_invite: if replica.is_leader() { membership.vacant_addresses() } else { Vec::new() },
             leader: replica.leader().map(|it| it.name.clone()),

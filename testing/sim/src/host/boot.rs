@@ -264,6 +264,7 @@ impl World {
             backlog_bytes_max: plan.backlog_bytes_max,
             lag_entries_max: plan.lag_entries_max,
             seed: self.rng.u64(..),
+            spare_secret: tidemark_replica::Secret([machine as u8; 16]),
         }
     }
 

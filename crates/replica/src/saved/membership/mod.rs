@@ -15,7 +15,7 @@ use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Mode, Position};
 
 use crate::address::is_same_address;
-use crate::{DiskId, Losses, Name};
+use crate::{DiskId, Losses, Name, Secret};
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +150,8 @@ pub struct Membership {
     pub former_names: Vec<Name>,
     /// The name and peer address of each seat that was removed, the latest first.
     pub former_seats: Vec<(Name, String)>,
+    /// It is the same in every cluster that is made from this one's seeds.
+    pub secret: Option<Secret>,
 }
 
 /// Every status carries the former names, so the oldest are dropped beyond this size.

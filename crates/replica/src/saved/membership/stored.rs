@@ -8,8 +8,8 @@ use tidemark_formats::ClusterVersion;
 use tidemark_log::Position;
 
 use super::{ClusterConfig, Lineage, Member, Membership, Role, Vacancy};
-use crate::Losses;
 use crate::ids::{DiskId, EmptyName, Name};
+use crate::{Losses, Secret};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredMembership {
@@ -26,6 +26,8 @@ pub(super) struct StoredMembership {
     members: Vec<Seat>,
     #[serde(default)]
     former_names: Vec<Name>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    secret: Option<Secret>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,13 +79,24 @@ impl From<Membership> for StoredMembership {
             vacancies,
             mut former_names,
             former_seats,
+            secret,
         } = membership;
         let spell =
             |(name, address)| format!("{name}={address}").parse::<Name>().expect("it is not empty");
         former_names.extend(former_seats.into_iter().map(spell));
         let members = members.into_iter().map(Seat::from);
         let members = members.chain(vacancies.into_iter().map(Seat::from)).collect();
-        Self { cluster, version, position, seeded, losses, voters_min, members, former_names }
+        Self {
+            cluster,
+            version,
+            position,
+            seeded,
+            losses,
+            voters_min,
+            members,
+            former_names,
+            secret,
+        }
     }
 }
 
@@ -100,6 +113,7 @@ impl TryFrom<StoredMembership> for Membership {
             voters_min,
             members: seats,
             mut former_names,
+            secret,
         } = stored;
         let former_seats = former_names.iter().filter_map(former_seat);
         let former_seats = former_seats.filter(|(_, address)| !address.starts_with('>')).collect();
@@ -128,6 +142,7 @@ impl TryFrom<StoredMembership> for Membership {
             vacancies,
             former_names,
             former_seats,
+            secret,
         })
     }
 }
