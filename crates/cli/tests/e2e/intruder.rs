@@ -89,7 +89,7 @@ impl Intruder {
     }
 
     /// Also returns the node's hello.
-    async fn greet(
+    pub async fn greet(
         node: &Node,
         opening: &Opening,
         tls: Option<&Tls>,

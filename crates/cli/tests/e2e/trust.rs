@@ -363,6 +363,26 @@ async fn members_still_come_and_go_under_tls() {
     cluster.nodes[3].await_status("its removal", |it| it.waiting.iter().any(knows)).await;
 }
 
+/// All certificates are valid for the one host, and nothing has told the empty disk of `n9`.
+#[tokio::test]
+async fn an_empty_disk_takes_no_former_members_certificate_for_a_present_members() {
+    let ca = Authority::new();
+    let mut cluster = Cluster::plan(2, "127.0.0.1", "--join");
+    for name in ["n1", "n2", "n9"] {
+        ca.issue(name, &["127.0.0.1", name], 2999);
+    }
+    let empty = &mut cluster.nodes[1];
+    empty.flags += &ca.peer_flags("n2");
+    empty.start();
+    empty.await_status("a start", |_| true).await;
+    let opening = Opening::record("n1").await;
+    for (holder, is_refused) in [("n1", false), ("n9", true)] {
+        let (_, hello) = Intruder::greet(empty, &opening, Some(&ca.dialler(holder))).await.unwrap();
+        let hello = String::from_utf8_lossy(&hello);
+        assert_eq!(hello.contains("also covers the host of n2"), is_refused, "{hello}");
+    }
+}
+
 /// The new cluster does not know the old node's name, and must still show it that it is replaced.
 #[tokio::test]
 async fn under_tls_a_seed_makes_a_cluster_and_a_member_that_was_left_out_halts() {

@@ -296,14 +296,22 @@ impl Handshake {
 
     /// Accepts the name in a hello only if the certificate on that connection may use it.
     fn identify(&self, stream: &Stream, hello: &Hello) -> io::Result<Peer> {
-        let peer = peer_of(stream, hello);
+        let peer = self.peer_of(stream, hello);
         self.roster.borrow().check_name(&peer)?;
         Ok(peer)
     }
 
+    fn peer_of(&self, stream: &Stream, hello: &Hello) -> Peer {
+        let certificate = PeerCertificate::of(stream);
+        let mut peer = Peer::new(hello.name.clone(), hello.disk, hello.process, certificate);
+        peer.protocol = hello.protocol();
+        peer.expects_name = self.tls.carries_name(&self.name);
+        peer
+    }
+
     /// An invitation counts only at an address, and under a name, that the caller's certificate allows.
     fn invitation_in(&self, stream: &Stream, hello: &Hello) -> Option<Invitation> {
-        let (roster, peer) = (self.roster.borrow(), peer_of(stream, hello));
+        let (roster, peer) = (self.roster.borrow(), self.peer_of(stream, hello));
         let address =
             hello.seat.clone().filter(|_| hello.live_cluster.is_some() && !roster.has_cluster())?;
         roster.check_name_at(&peer, Some(&address)).ok()?;
@@ -366,13 +374,6 @@ impl Handshake {
         SockRef::from(socket)
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(probe).with_interval(probe))
     }
-}
-
-fn peer_of(stream: &Stream, hello: &Hello) -> Peer {
-    let mut peer =
-        Peer::new(hello.name.clone(), hello.disk, hello.process, PeerCertificate::of(stream));
-    peer.protocol = hello.protocol();
-    peer
 }
 
 async fn send_hello(stream: &mut Stream, hello: &Hello) -> io::Result<()> {

@@ -28,6 +28,8 @@ pub(crate) struct Peer {
     pub protocol: Protocol,
     /// `None` in plain text, where a name has to be taken on trust.
     pub certificate: Option<PeerCertificate>,
+    /// Whether this node's own certificate carries its name, so that the other members' should too.
+    pub expects_name: bool,
     /// The version of the last roster that accepted this peer, so that it is checked once for each
     /// version.
     passed_version: AtomicU64,
@@ -46,6 +48,7 @@ impl Peer {
             process,
             protocol: Protocol::default(),
             certificate,
+            expects_name: false,
             passed_version: AtomicU64::new(u64::MAX),
         }
     }
@@ -161,12 +164,32 @@ impl Roster {
         if let Some(address) = address {
             check_host(name, certificate, address)?;
         }
-        if !certificate.carries_name(name)
-            && let Some(owner) = self.known_names.iter().find(|it| certificate.carries_name(it))
-        {
+        if certificate.carries_name(name) {
+            return Ok(());
+        }
+        if let Some(owner) = self.known_names.iter().find(|it| certificate.carries_name(it)) {
             return Err(refusal(name, &format!("that name: it was issued to {owner}")));
         }
-        Ok(())
+        match self.shares_host_with(name, certificate).filter(|_| peer.expects_name) {
+            Some(other) => Err(refusal(
+                name,
+                &format!(
+                    "that name alone: it also covers the host of {other}. Make each member's name \
+                     the common name of its certificate"
+                ),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// An empty disk knows no former member's name. So where certificates have names, it takes one without the
+    /// caller's only if that covers no other member's host. Returns such a member.
+    ///
+    /// C was removed, and its certificate has C's name and is valid for every host. If the empty D let C call
+    /// as A, it would join whatever cluster C told it of.
+    fn shares_host_with(&self, name: &Name, certificate: &PeerCertificate) -> Option<&Name> {
+        let mut others = self.addresses.iter().filter(|it| !self.has_cluster() && it.0 != name);
+        others.find(|(other, at)| check_host(other, certificate, at).is_ok()).map(|it| it.0)
     }
 
     /// A peer that is not a member may give only an address that its certificate is valid for.
@@ -288,6 +311,22 @@ mod tests {
             let outcome = roster().check_name(&peer(name, common_name, alternative_names));
             assert_eq!(outcome.is_ok(), is_allowed, "{name} {common_name} {alternative_names:?}");
         }
+    }
+
+    #[test]
+    fn an_empty_disk_with_a_named_certificate_takes_a_shared_one_only_under_its_name() {
+        let mut empty = Roster { members: BTreeMap::new(), ..roster() };
+        empty.known_names.remove(&Name::from("n4"));
+        let allows = |roster: &Roster, expects_name, (name, common_name, host)| {
+            roster.check_name(&Peer { expects_name, ..peer(name, common_name, &[host]) }).is_ok()
+        };
+        assert!(!allows(&empty, true, ("n1", "n4", "a.example")));
+        assert!(!allows(&empty, true, ("new", "n4", "a.example")));
+        assert!(allows(&empty, true, ("n1", "n1", "a.example")));
+        assert!(allows(&empty, true, ("n3", "any", "::1")));
+        // All members have one certificate, or are being given their own one by one.
+        assert!(allows(&empty, false, ("n1", "any", "a.example")));
+        assert!(allows(&roster(), true, ("n1", "any", "a.example")));
     }
 
     #[test]

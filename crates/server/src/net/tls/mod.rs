@@ -260,6 +260,12 @@ impl PeerTls {
         self.0.is_some()
     }
 
+    /// Whether this node's own certificate [carries](PeerCertificate::carries_name) that name.
+    pub(crate) fn carries_name(&self, name: &str) -> bool {
+        let own = self.0.as_ref().and_then(|it| PeerCertificate::new(it.borrow().chain.clone()));
+        own.is_some_and(|it| it.carries_name(name))
+    }
+
     /// Shakes hands with the member dialled as `host`, whose certificate must name that host.
     pub async fn connect(&self, host: &str, socket: TcpStream) -> io::Result<Stream> {
         let Some(shared) = &self.0 else { return Ok(Either::Left(socket)) };
