@@ -203,6 +203,9 @@ the next number.
 | 390 | [Under the adapters, a member sits out a lease](decisions/390-the-adapters-sit-out-a-lease.md) | One rule replaces announced moves, probation and the questions to learners. |
 | 391 | [An accepted loss waits for the old members](decisions/391-an-accepted-loss-waits-for-the-old-members.md) | Only the operator can say that one is dead. |
 | 392 | [The adapters compare histories](decisions/392-the-adapters-compare-histories.md) | The last holder of an entry stops, and keeps it. |
+| 360 | [A checkpoint must descend from the state](decisions/360-a-checkpoint-must-descend-from-the-state.md) | Landmarks and rows show a fork that every log has trimmed. |
+| 361 | [A successor proves itself by a secret](decisions/361-a-successor-proves-itself-by-a-secret.md) | Old nodes halt although it has another authority. |
+| 362 | [An empty disk wants a name](decisions/362-an-empty-disk-wants-a-name.md) | It takes a shared certificate only under the name in it. |
 
 ## Run logs
 

@@ -9,7 +9,7 @@
 **Fix, in part.** Relaxed nodes now record who opened each term. If the leader's record has another opening for a term up to this node's last commit, the node sets its data aside, as it would if an append had shown that.
 No format changes, since the identity and the directive had that field.
 
-**What remains.** Relaxed nodes still do not record where each term ended. So they miss a rollback after which no term was opened twice. That record would have to be cut back at each loss, and a mistake there would wipe sound voters. It was not built.
+**What remained.** Relaxed nodes did not record where each term ended. So they missed a rollback after which no term was opened twice. That record would have to be cut back at each loss, and a mistake there would wipe sound voters. It was not built.
 
 **Test.** `a_relaxed_witness_keeps_its_data_although_the_others_have_trimmed_their_logs`, with the mutant `NoOpeningsIfRelaxed`. The model of rollbacks has no trimmed logs, so the rule is not in it.
 
@@ -25,3 +25,10 @@ A second tester of the core found both. In each, a term was opened twice, and th
 | `relaxed-witness-ran-the-released-version` | Version 0.1 recorded no openings in relaxed mode. | A start takes the state's last opening, unless it knows a later one. | `a_relaxed_node_takes_an_opening_from_its_state_unless_it_knows_a_later_one` |
 
 That costs one earlier save in each term. A term that version 0.1 has only in its log, and not in its state, is still not compared.
+
+## A rollback that opens no term twice
+
+`relaxed-leader-returns-to-a-rolled-back-majority` showed what had remained. A node now compares its state with the one that it has fetched: see [decision 360](../decisions/360-a-checkpoint-must-descend-from-the-state.md).
+
+**Tests.** `a_relaxed_witness_keeps_its_data_although_no_term_was_repeated`, with the mutants `IgnoreLandmarks` and `ForgetCommitBeforeGap`. `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed`, with `IgnoreContradictedRows`.
+On real processes, `relaxed_witnesses_that_are_behind_the_leaders_log_set_their_data_aside`.

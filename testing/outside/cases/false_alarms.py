@@ -297,7 +297,7 @@ def witness_of_replaced_disks(rig: Rig, durability: str, is_compacted: bool, is_
     The fifth returns with the first sales. It must keep them, and show none. The others must go on serving."""
     *voters, x = nodes = by_role(rig.cluster(5, durability=durability))[::-1] if has_led else rig.cluster(5, durability=durability)
     a = voters[0]
-    # A relaxed witness notices only a term that is opened twice. If it stays up, the first sales can have the term of the copies.
+    # If the witness stays up, the first sales can have the term of the copies, so that no term is opened twice.
     repeats_term = durability == "relaxed" and not has_led
     stop(nodes if repeats_term else voters, signal.SIGTERM)
     for n in voters:
