@@ -4,9 +4,9 @@
 use std::path::PathBuf;
 
 use tidemark_log::Index;
+use tidemark_offline::{Consent, Recovery, rejoin};
 use tidemark_server::DirectoryLock;
 use tidemark_server::config::{check_runtime_dir, default_runtime_dir};
-use tidemark_server::recover::{self, Consent, Recovery};
 use tidemark_task::outln;
 
 use crate::progress::Progress;
@@ -81,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     check_runtime_dir(&runtime_dir)?;
     let _scratch = crate::confine::root_to_node(&dir, &runtime_dir)?;
     if args.rejoin {
-        recover::rejoin(&dir, &runtime_dir, |holds| outln!("{holds}"))?;
+        rejoin(&dir, &runtime_dir, |holds| outln!("{holds}"))?;
         outln!("Its data is set aside, and it now counts as empty. Start the node as usual.");
         return Ok(());
     }

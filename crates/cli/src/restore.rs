@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, bail};
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
+use tidemark_offline::explain;
+use tidemark_offline::restore::restore;
 use tidemark_server::config::{Config, Settings, default_runtime_dir};
-use tidemark_server::recover::explain;
-use tidemark_server::recover::restore::restore;
 use tidemark_store::{Backup, StoreError};
 use tidemark_task::outln;
 

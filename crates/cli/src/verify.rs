@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use tidemark_log::{Inspection, Log, Loss, Position, RealDisk, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
-use tidemark_server::recover::restore::refuse_if_unfinished;
+use tidemark_server::seed::refuse_if_unfinished;
 use tidemark_store::{
     Backup, FormatFileStatus, ReadableState, StoreError, check_state_format, list_of_differences,
 };

@@ -60,10 +60,6 @@ impl Home {
         Self(tempfile::tempdir().unwrap())
     }
 
-    pub fn path(&self) -> &Path {
-        self.0.path()
-    }
-
     pub fn store(&self) -> Arc<Store> {
         let path = self.0.path().join("state");
         Arc::new(Store::open(&path, StoreConfig::small(), Arc::new(|_| true)).unwrap())

@@ -14,7 +14,7 @@
 //!   their connections between threads.
 //! - [`workers`] does whatever may wait for the disk: applying, reading and scrubbing.
 //! - [`observe`] produces the status and the metrics.
-//! - [`recover`] and [`formats`] work on the directory of a stopped node.
+//! - [`seed`] and [`formats`] check a directory before it is opened, here and in `tidemark-offline`.
 //!
 //! # Threads
 //!
@@ -82,9 +82,9 @@ mod open;
 pub mod peer;
 mod pending;
 mod polling;
-pub mod recover;
 mod run;
 mod runtime_thread;
+pub mod seed;
 mod sizing;
 mod storage;
 mod volume;

@@ -15,7 +15,7 @@ use crate::config::Config;
 use crate::error::NodeError;
 use crate::event::{Event, Inbox};
 use crate::machine_record::Recollection;
-use crate::recover::{LogFiles, name_unnamed_seed, raise_old_seed};
+use crate::seed::{LogFiles, name_unnamed_seed, raise_old_seed};
 
 pub(crate) struct Opened {
     pub core: Core<Caller>,
@@ -33,7 +33,7 @@ pub(crate) fn open(
     scheduler: &Scheduler,
     recollection: Option<&Recollection>,
 ) -> Result<Opened, NodeError> {
-    crate::recover::restore::refuse_if_unfinished(&config.data_dir)?;
+    crate::seed::refuse_if_unfinished(&config.data_dir)?;
     let log = LogFiles(config.for_log());
     let mut directory = DataDirectory {
         config,
@@ -163,7 +163,7 @@ impl Storage for DataDirectory<'_> {
     }
 
     fn accept(&mut self, found: Found, start: &Start) -> Result<Log, NodeError> {
-        crate::recover::clock::check_at_start(&start.identity, std::time::SystemTime::now())?;
+        crate::seed::clock::check_at_start(&start.identity, std::time::SystemTime::now())?;
         // As a copy of its old cluster, it could pass on entries that never committed, or lack rows.
         if start.identity.seed.is_none() && self.store()?.first_lost()?.is_some() {
             return Err(NodeError::Refused(

@@ -90,7 +90,8 @@ impl Config {
         200 * self.election_timeout
     }
 
-    pub(crate) fn for_log(&self) -> tidemark_log::Config {
+    /// The settings of its log.
+    pub fn for_log(&self) -> tidemark_log::Config {
         let mut config = tidemark_log::Config::new(self.log_dir(), &self.runtime_dir);
         // A node truncates only what its state has durably.
         config.truncations_may_overtake = true;
@@ -128,7 +129,8 @@ impl Config {
         }
     }
 
-    pub(crate) fn for_replica(&self, seed: u64) -> tidemark_replica::Config {
+    /// The settings of its replica.
+    pub fn for_replica(&self, seed: u64) -> tidemark_replica::Config {
         let name = |text: &str| text.parse().expect("the settings have been checked");
         let initial_cluster = (self.initial_cluster.iter())
             .map(|member| (name(&member.name), member.peer_address.to_string()));

@@ -12,13 +12,14 @@ use tidemark_etcd::pb::{KeyValue, PutRequest, RangeRequest};
 use tidemark_harness::mount::{Mount, can_mount};
 use tidemark_kv::{MemoryState, Outcome, Request, Response, Sequencer, View, kind, prefetch, read};
 use tidemark_log::{Entry, Found, Index, Log, Meta, Mode, Op, Position, RealDisk, Term};
+use tidemark_offline::restore::restore;
+use tidemark_offline::{Consent, Recovery, rejoin};
 use tidemark_replica::{
     Boot, ClusterConfig, DiskId, Identity, Lineage, Member, Membership, Replica, Start, StateFound,
     WINDOW_DEFAULT, Waiting, boot,
 };
 use tidemark_server::config::{Config, Settings};
-use tidemark_server::recover::restore::{refuse_if_unfinished, restore};
-use tidemark_server::recover::{Consent, Recovery, rejoin};
+use tidemark_server::seed::refuse_if_unfinished;
 use tidemark_store::{ReadableState, Store, StoreConfig, verify_state};
 
 const TERM: Term = Term(3);

@@ -14,10 +14,10 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use tidemark_offline::local_backup::rescue;
 use tidemark_replica::Membership;
 use tidemark_server::DirectoryLock;
 use tidemark_server::config::absolute;
-use tidemark_server::recover::local_backup::rescue;
 use tidemark_store::{Backup, FetchPlan, LostValue, Store, StoreError};
 use tidemark_task::{errln, outln};
 

@@ -28,6 +28,7 @@ use tidemark_log::{
     Config, Entry, Index, Inspection, Log, Mode, Position, Reader, RealDisk, Salvage, Term, Terms,
 };
 use tidemark_replica::{ClusterConfig, Halt, Identity, Lineage, Membership, WINDOW_DEFAULT};
+use tidemark_server::NodeError;
 use tidemark_store::{
     KeySpan, LostValue, ReadableState, Store, StoreConfig, StoreError, replace_state, rescue_state,
     set_damaged_state_aside,
@@ -35,7 +36,6 @@ use tidemark_store::{
 
 use super::origin::{Origin, OwnCluster, has_row_of_another_history};
 use super::proof::{intact_entries, is_vouched_for};
-use crate::error::NodeError;
 
 /// How much of the log is read, or applied, at a time.
 const APPLY_BYTES_MAX: usize = 8 << 20;

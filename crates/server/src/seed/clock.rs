@@ -28,7 +28,7 @@ pub(crate) fn check_at_start(identity: &Identity, now: SystemTime) -> Result<(),
 }
 
 /// No backup is restored before the date of its directory, if that has one.
-pub(super) fn check_against_backup(backup: &Path, now: SystemTime) -> Result<(), NodeError> {
+pub fn check_against_backup(backup: &Path, now: SystemTime) -> Result<(), NodeError> {
     if backup.metadata().and_then(|it| it.modified()).is_ok_and(|it| it > now + DATE_ERROR_MAX) {
         return Err(refused(&format!(
             "this machine's clock is over a day behind the date of {}. The revisions of a restored cluster \
@@ -41,20 +41,21 @@ pub(super) fn check_against_backup(backup: &Path, now: SystemTime) -> Result<(),
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::Position;
-    use tidemark_replica::{DiskId, Seed};
+    use tidemark_log::{Mode, Position};
+    use tidemark_replica::{ClusterConfig, DiskId, Membership, Seed};
 
     use super::*;
-    use crate::recover::remains::unknown_membership;
 
     #[test]
     fn an_early_clock_stops_only_a_seed_that_has_no_cluster_yet() {
         let mut identity = Identity::blank("n1".into(), DiskId(1), true);
         check_at_start(&identity, UNIX_EPOCH).unwrap();
-        identity.seed = Seed::of_state(&unknown_membership(), Position::default());
+        let cluster = ClusterConfig { cluster_id: 1, mode: Mode::Strict, window: 8, epoch: 0 };
+        let membership = Membership { cluster: Some(cluster), ..Membership::default() };
+        identity.seed = Seed::of_state(&membership, Position::default());
         check_at_start(&identity, UNIX_EPOCH).unwrap_err();
         check_at_start(&identity, SystemTime::now()).unwrap();
-        identity.membership = unknown_membership();
+        identity.membership = membership;
         check_at_start(&identity, UNIX_EPOCH).unwrap();
     }
 

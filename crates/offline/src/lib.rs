@@ -13,7 +13,8 @@
 //!
 //! What the disk cannot know goes into the new cluster's [`Quarantine`], until the operator releases it.
 
-pub(crate) mod clock;
+#[cfg(test)]
+mod fixture;
 pub mod local_backup;
 mod origin;
 mod proof;
@@ -29,19 +30,17 @@ use tidemark_kv::Quarantine;
 use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Meta, Position, RealDisk, Salvage, Terms, Verdict,
 };
-use tidemark_replica::{BootError, ClusterVersion, DiskId, Doubt, Identity, Name, Seed};
+use tidemark_replica::{ClusterVersion, DiskId, Doubt, Identity, Name, Seed};
+use tidemark_server::NodeError;
+use tidemark_server::config::is_default_runtime_dir;
+use tidemark_server::formats::{self, Entries};
+use tidemark_server::seed::{LogFiles, UNNAMED, identity_in, refuse_if_unfinished, refused};
 use tidemark_store::{KeySpan, ReadableState, Store, list_of_differences};
 
 use self::origin::OwnCluster;
 use self::remains::{
     ReadableLog, Remains, copy_log_aside, emptied_in, last_aside, unknown_membership,
 };
-use crate::config::is_default_runtime_dir;
-use crate::error::NodeError;
-use crate::formats::{self, Entries};
-
-/// The name of a seed whose disk had lost its log, and its name with that. No `--initial-cluster` can list it.
-const UNNAMED: &str = "this disk, which has no name,";
 
 /// What the operator must know of a seed with this quarantine, unless that is empty.
 pub fn explain(quarantine: &Quarantine) -> Option<String> {
@@ -90,7 +89,7 @@ pub struct Consent {
 impl Recovery {
     /// Looks at the directory of a stopped node. Nothing that it holds is changed.
     pub fn open(data_dir: &Path, runtime_dir: &Path) -> Result<Self, NodeError> {
-        let mut log = LogFiles::of_stopped_node(data_dir, runtime_dir)?;
+        let mut log = log_of_stopped_node(data_dir, runtime_dir)?;
         // Examining a log creates its directory.
         let found = match log.0.dir.try_exists()?.then(|| log.examine()) {
             None | Some(Err(tidemark_log::Error::MetaLost { .. })) => None,
@@ -451,27 +450,6 @@ impl fmt::Display for Consent {
     }
 }
 
-/// A seed that has no name takes the one that it is first started with. It has promised nothing.
-pub(crate) fn name_unnamed_seed(found: &mut Found, name: Name) {
-    let identity = identity_in(found).ok().flatten();
-    if let Some(mut identity) = identity.filter(|it| *it.name == *UNNAMED) {
-        identity.name = name;
-        found.meta.host = identity.encode();
-    }
-}
-
-/// A seed that an earlier program has made gets the [version](open_as_seed) of this one's seeds, as its node starts.
-pub(crate) fn raise_old_seed(found: &mut Found) {
-    if let Ok(Some(mut identity)) = identity_in(found)
-        && identity.mode().is_none()
-        && let Some(seed) = &mut identity.seed
-        && seed.version < ClusterVersion::NEWEST
-    {
-        seed.version = ClusterVersion::NEWEST;
-        found.meta.host = identity.encode();
-    }
-}
-
 /// Sets a directory's state and log aside, after which it counts as empty, also for `init`. It first
 /// passes to `announce` what the directory holds. After a crash in here, run it again.
 pub fn rejoin(
@@ -482,7 +460,7 @@ pub fn rejoin(
     if !data_dir.is_dir() {
         return Err(refused(&format!("{} is not a directory", data_dir.display())));
     }
-    let mut log = LogFiles::of_stopped_node(data_dir, runtime_dir)?;
+    let mut log = log_of_stopped_node(data_dir, runtime_dir)?;
     let found = examine_log(&mut log)?;
     let identity = identity_in(&found)?;
     let is_in_use = |identity: &&Identity| identity.mode().is_some() || identity.seed.is_some();
@@ -540,11 +518,6 @@ fn is_cut(found: &Found) -> bool {
     matches!(&found.verdict, Verdict::PossiblyLost { reason, .. } if *reason != Loss::CacheLost)
 }
 
-fn identity_in(found: &Found) -> Result<Option<Identity>, BootError> {
-    let host = &found.meta.host;
-    Ok((!host.is_empty()).then(|| Identity::decode(host)).transpose()?)
-}
-
 /// A seed's cluster has the newest version, whatever its state had. All its members copy that one state, so their rows agree.
 fn open_as_seed(found: Found, name: Name, mut seed: Seed) -> Result<Log, NodeError> {
     seed.version = ClusterVersion::NEWEST;
@@ -554,35 +527,16 @@ fn open_as_seed(found: Found, name: Name, mut seed: Seed) -> Result<Log, NodeErr
     Ok(found.under_new_id().open(meta)?)
 }
 
-/// The log that this configuration names, on the real disk.
-pub(crate) struct LogFiles(pub tidemark_log::Config);
-
-impl LogFiles {
-    /// The log of a directory that a command may work on, in the mode in which it was last opened.
-    fn of_stopped_node(data_dir: &Path, runtime_dir: &Path) -> Result<Self, NodeError> {
-        restore::refuse_if_unfinished(data_dir)?;
-        formats::check_data_dir(data_dir, Entries::All)?;
-        let mut config = tidemark_log::Config::new(data_dir.join("log"), runtime_dir);
-        config.supersedes_copies = is_default_runtime_dir(data_dir, runtime_dir);
-        if let Ok(inspection) = Log::inspect(Arc::new(RealDisk), &config.dir) {
-            config.mode = inspection.mode;
-        }
-        Ok(Self(config))
+/// The log of a directory that a command may work on, in the mode in which it was last opened.
+fn log_of_stopped_node(data_dir: &Path, runtime_dir: &Path) -> Result<LogFiles, NodeError> {
+    refuse_if_unfinished(data_dir)?;
+    formats::check_data_dir(data_dir, Entries::All)?;
+    let mut config = tidemark_log::Config::new(data_dir.join("log"), runtime_dir);
+    config.supersedes_copies = is_default_runtime_dir(data_dir, runtime_dir);
+    if let Ok(inspection) = Log::inspect(Arc::new(RealDisk), &config.dir) {
+        config.mode = inspection.mode;
     }
-}
-
-impl LogDirectory for LogFiles {
-    fn examine(&mut self) -> Result<Found, tidemark_log::Error> {
-        Log::examine(Arc::new(RealDisk), self.0.clone())
-    }
-
-    fn set_aside(&mut self) -> Result<(), tidemark_log::Error> {
-        Log::set_aside(Arc::new(RealDisk), self.0.clone())
-    }
-}
-
-fn refused(why: &str) -> NodeError {
-    NodeError::Refused(why.to_owned())
+    Ok(LogFiles(config))
 }
 
 /// What the disk holds, and what going on from it would lose.
@@ -661,9 +615,10 @@ impl fmt::Display for Preview {
 mod tests {
     use tidemark_log::{Mode, Term};
     use tidemark_replica::{ClusterConfig, Member, Membership, WINDOW_DEFAULT};
+    use tidemark_store::StoreConfig;
 
     use super::*;
-    use crate::fixture::{Home, history};
+    use crate::fixture::history;
 
     /// The preview of a disk with twenty entries that are not known to have committed, in a cluster whose
     /// only voter has the disk 1.
@@ -703,14 +658,18 @@ mod tests {
     /// The rescued state has missing spans and no membership, so by itself it could be any cluster's.
     #[test]
     fn a_second_recovery_takes_the_consent_that_the_first_has_asked_for() {
-        let home = Home::new();
-        let store = home.store();
+        let home = tempfile::tempdir().unwrap();
+        let state = home.path().join("state");
+        let store = Store::open(&state, StoreConfig::small(), Arc::new(|_| true)).unwrap();
         for entries in history(200, 200).chunks(100) {
             store.apply(entries).unwrap();
             store.snapshot_and_wait().unwrap();
         }
         drop(store);
-        std::fs::write(&home.files(&[".sst"])[0], "").unwrap();
+        let [live, _] = ReadableState::databases_in(&state).unwrap();
+        let files = std::fs::read_dir(live.unwrap()).unwrap().map(|it| it.unwrap().path());
+        let tables = files.filter(|it| it.extension().is_some_and(|it| it == "sst"));
+        std::fs::write(tables.min().unwrap(), "").unwrap();
         let preview = || {
             Recovery::open(home.path(), &home.path().join("run")).unwrap().preview(|_| {}).unwrap()
         };

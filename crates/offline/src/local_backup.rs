@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use tidemark_core::status::Status;
 use tidemark_log::{Index, Log, RealDisk};
+use tidemark_server::NodeError;
+use tidemark_server::seed::refused;
 use tidemark_store::{Backup, Donors, copy_raw_files};
 
 use super::origin::OwnCluster;
-use super::refused;
 use super::remains::{ReadableLog, Remains};
-use crate::error::NodeError;
 
 /// Makes a backup of all that can be read of `node`, somewhere under the new directory `work`. The node has
 /// this `status`. A value that is damaged on the node is sought in the

@@ -16,16 +16,14 @@ use std::sync::Arc;
 use tidemark_core::LogDirectory;
 use tidemark_kv::Quarantine;
 use tidemark_replica::{Membership, Seed};
+use tidemark_server::config::Config;
+use tidemark_server::formats::{self, Entries};
+use tidemark_server::seed::{LogFiles, MARKER, clock, identity_in, refused};
+use tidemark_server::{DirectoryLock, NodeError};
 use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
 
+use super::open_as_seed;
 use super::remains::unknown_membership;
-use super::{LogFiles, identity_in, open_as_seed, refused};
-use crate::config::Config;
-use crate::directory_lock::DirectoryLock;
-use crate::error::NodeError;
-use crate::formats::{self, Entries};
-
-const MARKER: &str = "RESTORING";
 
 /// Restores `backup`, or carries on with a restore that was interrupted. `on_bytes` is told of each
 /// piece that is copied or was there already. Returns what the new cluster will refuse.
@@ -34,7 +32,7 @@ pub fn restore(
     config: &Config,
     on_bytes: impl FnMut(usize) + Send,
 ) -> Result<Quarantine, NodeError> {
-    super::clock::check_against_backup(backup.path(), std::time::SystemTime::now())?;
+    clock::check_against_backup(backup.path(), std::time::SystemTime::now())?;
     let created = config.data_dir.ancestors().take_while(|it| !it.exists()).count();
     let _lock = DirectoryLock::take(&config.data_dir)?;
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;
@@ -71,20 +69,6 @@ pub fn restore(
     let found = LogFiles(config.for_log()).examine()?;
     open_as_seed(found, config.for_replica(0).name, seed)?.close()?;
     marker.remove().map(|()| quarantine)
-}
-
-/// A directory whose restore has not finished must not be served or recovered.
-///
-/// It would be taken for an empty disk, or for a state that has lost its log, and be given up.
-pub fn refuse_if_unfinished(data_dir: &Path) -> Result<(), NodeError> {
-    if data_dir.join(MARKER).try_exists()? {
-        return Err(NodeError::Refused(format!(
-            "a restore into {} has not finished: run `tidemark restore` again, or empty the \
-             directory",
-            data_dir.display()
-        )));
-    }
-    Ok(())
 }
 
 /// A backup must not lie among the files that the restore or the node replaces.

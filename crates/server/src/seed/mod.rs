@@ -1,0 +1,77 @@
+//! What a starting node shares with the tools in `tidemark-offline`, which make a stopped node's directory a seed.
+
+pub mod clock;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tidemark_core::LogDirectory;
+use tidemark_log::{Found, Log, RealDisk};
+use tidemark_replica::{BootError, ClusterVersion, Identity, Name};
+
+use crate::error::NodeError;
+
+/// The name of a seed whose disk had lost its log, and its name with that. No `--initial-cluster` can list it.
+pub const UNNAMED: &str = "this disk, which has no name,";
+
+/// The file that a data directory has while a restore into it is unfinished.
+pub const MARKER: &str = "RESTORING";
+
+/// A directory whose restore has not finished must not be served or recovered.
+///
+/// It would be taken for an empty disk, or for a state that has lost its log, and be given up.
+pub fn refuse_if_unfinished(data_dir: &Path) -> Result<(), NodeError> {
+    if data_dir.join(MARKER).try_exists()? {
+        return Err(NodeError::Refused(format!(
+            "a restore into {} has not finished: run `tidemark restore` again, or empty the \
+             directory",
+            data_dir.display()
+        )));
+    }
+    Ok(())
+}
+
+/// A seed that has no name takes the one that it is first started with. It has promised nothing.
+pub(crate) fn name_unnamed_seed(found: &mut Found, name: Name) {
+    let identity = identity_in(found).ok().flatten();
+    if let Some(mut identity) = identity.filter(|it| *it.name == *UNNAMED) {
+        identity.name = name;
+        found.meta.host = identity.encode();
+    }
+}
+
+/// A seed that an earlier program has made gets the version of this one's seeds, as its node starts.
+pub(crate) fn raise_old_seed(found: &mut Found) {
+    if let Ok(Some(mut identity)) = identity_in(found)
+        && identity.mode().is_none()
+        && let Some(seed) = &mut identity.seed
+        && seed.version < ClusterVersion::NEWEST
+    {
+        seed.version = ClusterVersion::NEWEST;
+        found.meta.host = identity.encode();
+    }
+}
+
+/// The identity that a log has, if it has one.
+pub fn identity_in(found: &Found) -> Result<Option<Identity>, BootError> {
+    let host = &found.meta.host;
+    Ok((!host.is_empty()).then(|| Identity::decode(host)).transpose()?)
+}
+
+/// The log that this configuration names, on the real disk.
+pub struct LogFiles(pub tidemark_log::Config);
+
+impl LogDirectory for LogFiles {
+    fn examine(&mut self) -> Result<Found, tidemark_log::Error> {
+        Log::examine(Arc::new(RealDisk), self.0.clone())
+    }
+
+    fn set_aside(&mut self) -> Result<(), tidemark_log::Error> {
+        Log::set_aside(Arc::new(RealDisk), self.0.clone())
+    }
+}
+
+/// The error of a command or a start that is refused for this reason.
+pub fn refused(why: &str) -> NodeError {
+    NodeError::Refused(why.to_owned())
+}
