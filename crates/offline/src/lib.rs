@@ -42,6 +42,9 @@ use self::remains::{
     ReadableLog, Remains, copy_log_aside, emptied_in, last_aside, unknown_membership,
 };
 
+/// A preview names only so many ended leases, and spans of their keys. A thousand would push its first line off the screen.
+const EXAMPLES_MAX: usize = 3;
+
 /// What the operator must know of a seed with this quarantine, unless that is empty.
 pub fn explain(quarantine: &Quarantine) -> Option<String> {
     (!quarantine.is_empty()).then(|| {
@@ -356,10 +359,11 @@ impl Preview {
             writeln!(
                 f,
                 "Some leases end in entries that are not known to have committed. Their holders may have \
-                 renewed them since, or others may have taken their keys:"
+                 renewed them since, or others may have taken their keys. The first are:"
             )?;
-            ended.listed_leases().iter().try_for_each(|id| writeln!(f, "- lease {id:016x}"))?;
-            ended.spans().try_for_each(|span| writeln!(f, "- the keys {span}"))?;
+            let mut leases = ended.listed_leases().iter().take(EXAMPLES_MAX);
+            leases.try_for_each(|id| writeln!(f, "- lease {id:016x}"))?;
+            ended.spans().take(EXAMPLES_MAX).try_for_each(|it| writeln!(f, "- the keys {it}"))?;
         }
         explain(&self.remains.quarantine()).map_or(Ok(()), |words| writeln!(f, "{words}"))
     }
