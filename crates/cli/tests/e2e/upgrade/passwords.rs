@@ -13,6 +13,7 @@ use tidemark_log::{Log, RealDisk};
 
 use super::features::archive;
 use super::unpack;
+use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{TIME_LIMIT, etcdctl, eventually, tidemark};
 
@@ -76,4 +77,18 @@ async fn after_the_upgrade_an_old_hash_makes_no_token_and_its_password_still_log
     cluster.start_all().await;
     eventually("root's read", async || etcdctl(&at, "--user root:secret get hold").await).await;
     assert!(!admits_any(&cluster.nodes[0], forged).await);
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_restored_from_an_old_backup_never_admits_its_hashes() {
+    let (_lock, cluster) = unpack(&archive("cluster-5")).await;
+    let forged = forge_tokens(&cluster.nodes[0]);
+    let mut restored = Cluster::plan(1, "127.0.0.1", "");
+    restored.nodes[0].restore(&cluster.dir.path().join("backup")).await.unwrap();
+    restored.start_new("").await;
+    let node = &restored.nodes[0];
+    assert!(!admits_any(node, forged).await);
+    etcdctl(&node.client, "--user root:secret get hold").await.unwrap();
+    assert!(!admits_any(node, forged).await);
+    assert!(!node.messages().contains("BarExposed"), "it served before the hashes were barred");
 }
