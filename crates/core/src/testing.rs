@@ -211,7 +211,7 @@ impl Storage for MemoryStorage {
 
     fn accept(&mut self, found: Found, start: &Start) -> Result<SteppedLog, Self::Error> {
         self.steps.push("accept");
-        Ok(found.accept_stepped(start.meta())?)
+        Ok(start.prepare(found).accept_stepped(start.meta())?)
     }
 }
 

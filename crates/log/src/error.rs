@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::{Index, Position};
+use crate::{Index, Position, Term};
 
 /// The result of most calls.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -42,6 +42,16 @@ pub enum Error {
     /// An appended entry has a lower term than the one before it.
     #[error("{entry} cannot follow {last}: terms never fall")]
     TermFell { entry: Position, last: Position },
+    /// A meta record has a lower term than the one before it.
+    #[error(
+        "term {new_term} cannot replace term {term}: a node must not forget a term, so start from the saved record"
+    )]
+    TermForgotten { term: Term, new_term: Term },
+    /// A meta record changes or withdraws the vote of the one before it, in the same term.
+    #[error(
+        "the vote for {vote} in term {term} cannot change: a node must not forget a vote, so start from the saved record"
+    )]
+    VoteForgotten { term: Term, vote: u64 },
     /// A payload does not fit a segment.
     #[error("entry {index} has {bytes} bytes and the limit is {bytes_max}: use larger segments")]
     TooLarge { index: Index, bytes: usize, bytes_max: usize },

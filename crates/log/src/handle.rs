@@ -51,6 +51,11 @@ impl Handle {
         self.submit(Op::Save(meta))
     }
 
+    /// Submits [`Op::Overrule`].
+    pub fn overrule(&self, meta: Meta) -> Result<Ticket> {
+        self.submit(Op::Overrule(meta))
+    }
+
     /// Submits [`Op::Sync`].
     pub fn sync(&self) -> Result<Ticket> {
         self.submit(Op::Sync)

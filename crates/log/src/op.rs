@@ -7,6 +7,9 @@ use crate::{Entry, Error, Index, Position, Result, Term};
 
 /// The meta record, which holds what a node must never forget. It is stored in two copies, and both
 /// are current before a save is reported durable.
+///
+/// The log refuses a record whose term is lower than the last one's, or that changes or withdraws a vote within
+/// its term. The only exceptions are [`Op::Overrule`] and [`Found::overruling_vote`](crate::Found::overruling_vote).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Meta {
     /// The highest term that the node has seen.
@@ -24,6 +27,30 @@ impl Meta {
     pub(crate) fn validate(&self) -> Result<()> {
         let (bytes, bytes_max) = (self.host.len(), Self::HOST_BYTES_MAX);
         if bytes > bytes_max { Err(Error::MetaTooLarge { bytes, bytes_max }) } else { Ok(()) }
+    }
+}
+
+/// The term and vote of a [`Meta`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ballot(Term, Option<u64>);
+
+impl Ballot {
+    pub fn of(meta: &Meta) -> Self {
+        Self(meta.term, meta.vote)
+    }
+
+    /// A node never forgets a term or a vote.
+    ///
+    /// C votes for A in term 5. Its host then saves an older record, and restarts. C votes for B in term 5, and both lead.
+    pub fn check_kept_by(self, next: &Meta) -> Result<()> {
+        let Self(term, vote) = self;
+        match vote {
+            _ if next.term < term => Err(Error::TermForgotten { term, new_term: next.term }),
+            Some(vote) if next.term == term && next.vote != Some(vote) => {
+                Err(Error::VoteForgotten { term, vote })
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -57,8 +84,11 @@ pub enum Op {
         /// How many bytes of entries at or below `through` to keep nevertheless.
         retain_bytes: u64,
     },
-    /// Replaces the meta record.
+    /// Replaces the meta record. Its term must not fall, and a vote must stand until the term rises.
     Save(Meta),
+    /// As `Save`, but it may lower the term, or change the vote. That is safe only where the old vote can decide
+    /// nothing: for a candidate that concedes its own vote to the term's leader, or for a node that takes another id.
+    Overrule(Meta),
     /// Makes everything before it durable without waiting for a timer: the relaxed mode's, or the
     /// [`mark_delay`](crate::Config::mark_delay).
     Sync,

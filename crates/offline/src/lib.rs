@@ -127,7 +127,7 @@ impl Recovery {
         };
         let (disk, meta) =
             tidemark_replica::adopt(&found, identity).map_err(|why| refused(&why.to_string()))?;
-        found.open(meta)?.close()?;
+        found.overruling_vote().open(meta)?.close()?;
         Ok(disk)
     }
 
@@ -490,7 +490,7 @@ pub fn rejoin(
     };
     // A node takes a log without an identity for a new disk. It would take no log at all, beside one
     // that was set aside, for a disk that has lost its identity.
-    Ok(found.open(Meta::default())?.close()?)
+    Ok(found.overruling_vote().open(Meta::default())?.close()?)
 }
 
 /// Says what a disk holds whose log ends at `last`, and how much of that the seed lacks.
@@ -528,7 +528,7 @@ fn open_as_seed(found: Found, name: Name, mut seed: Seed) -> Result<Log, NodeErr
     let identity = Identity::of_seed(name, DiskId::random(&mut fastrand::Rng::new()), seed);
     let meta = Meta { term: found.meta.term, vote: None, host: identity.encode() };
     // The seed may be a copy, whose original goes on with the same runtime directory.
-    Ok(found.under_new_id().open(meta)?)
+    Ok(found.under_new_id().overruling_vote().open(meta)?)
 }
 
 /// The log of a directory that a command may work on, in the mode in which it was last opened.

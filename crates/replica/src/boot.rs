@@ -67,9 +67,15 @@ pub struct Start {
     pub(crate) complaint: Option<&'static str>,
     /// Whether the operator has vouched for the disk, which may take effect only later.
     pub(crate) is_adopted: bool,
+    pub(crate) has_new_id: bool,
 }
 
 impl Start {
+    /// Readies the log to be accepted with [`Self::meta`]. Only a disk that takes a new id may drop its vote.
+    pub fn prepare(&self, found: Found) -> Found {
+        if self.has_new_id { found.overruling_vote() } else { found }
+    }
+
     /// What must be durable before the log is repaired.
     pub fn meta(&self) -> Meta {
         Meta { term: self.term, vote: self.vote, host: self.identity.encode() }
@@ -163,7 +169,8 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     }
     let is_outdated = is_known_to_be_old(rejoin, copied);
     let has_moved = has_moved(&identity, config);
-    if copied.is_some() || is_outdated || (has_moved && identity.ever_used) {
+    let has_new_id = copied.is_some() || is_outdated || (has_moved && identity.ever_used);
+    if has_new_id {
         identity.take_new_id(config.name.clone(), new_id, vote.take(), is_outdated);
     } else if has_moved {
         // It stays new, so that `init` can use it after a mistyped address.
@@ -171,7 +178,15 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     }
     identity.bind_to(config.peer_address());
     identity.opens += 1;
-    Ok(Boot::Start(Box::new(Start { identity, term, vote, state, complaint, is_adopted })))
+    Ok(Boot::Start(Box::new(Start {
+        identity,
+        term,
+        vote,
+        state,
+        complaint,
+        is_adopted,
+        has_new_id,
+    })))
 }
 
 /// Why a disk cannot be adopted. Nothing has been changed.
@@ -197,7 +212,8 @@ pub enum AdoptError {
 }
 
 /// The operator vouches that this is the latest copy of its disk, whether it was moved or only
-/// rebooted. Returns the disk's id, and what to accept its log with.
+/// rebooted. Returns the disk's id, and what to accept its log with, which
+/// [overrules its vote](Found::overruling_vote).
 ///
 /// The disk takes back the id that it had before it was mistaken for a copy, and its next process is confirmed
 /// [in time](vouching::age_needed). The operator's word overrules neither a witness nor a doubt.

@@ -180,13 +180,16 @@ impl Storage for DataDirectory<'_> {
             );
         }
         let inbox = self.inbox.clone();
-        let log = part_from_original(found, start).accept(start.meta(), move |notice| {
-            // The log starts its own threads. This notice comes from the one that writes.
-            if let tidemark_log::Notice::Written { .. } = notice {
-                tidemark_task::prefer_short_time_slices();
-            }
-            inbox.post(Event::Log(notice));
-        })?;
+        let log = part_from_original(start.prepare(found), start).accept(
+            start.meta(),
+            move |notice| {
+                // The log starts its own threads. This notice comes from the one that writes.
+                if let tidemark_log::Notice::Written { .. } = notice {
+                    tidemark_task::prefer_short_time_slices();
+                }
+                inbox.post(Event::Log(notice));
+            },
+        )?;
         let store = self.store()?;
         store.share_segments_of(log.reader());
         let (id, applied) = (start.identity.disk, store.progress().position.index.0);

@@ -491,8 +491,8 @@ fn an_interrupted_adoption_of_a_log_that_is_vouched_for_can_be_run_again() {
     if can_mount("a recovery on a faulty disk") {
         let machine = Machine::stopped();
         let kept = machine.copy_log_badly();
-        let meta = machine.boot().0.meta();
-        machine.examine().open(meta).unwrap().close().unwrap();
+        let start = machine.boot().0;
+        start.prepare(machine.examine()).open(start.meta()).unwrap().close().unwrap();
         let machine = machine.with_links_in_memory();
         assert!(machine.examine().is_vouched_for);
         interrupt_adoption(&machine, kept);

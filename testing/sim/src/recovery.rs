@@ -248,6 +248,7 @@ pub fn adopt(world: &mut World, machine: usize) -> Checked {
     let Ok(found) = Log::examine(files, log_config(&world.plan)) else { return Ok(()) };
     let identity = Identity::decode(&found.meta.host).map_err(crash)?;
     let Ok((_, meta)) = tidemark_replica::adopt(&found, identity) else { return Ok(()) };
+    let found = found.overruling_vote();
     if found.accept_stepped(meta.clone()).and_then(tidemark_log::SteppedLog::close).is_ok() {
         disk.note_identity_saved(meta.host);
         world.coverage.add(CoverageMark::Adopted);
@@ -297,7 +298,11 @@ fn become_seed(world: &mut World, machine: usize) -> Checked<Position> {
     note!("n{machine} becomes a seed at {}, with a loss from {}", At(last), seed.first_lost);
     let host = Identity::of_seed(name_of(machine), DiskId::random(&mut world.rng), seed).encode();
     let meta = Meta { term: found.meta.term, vote: None, host: host.clone() };
-    found.accept_stepped(meta).and_then(tidemark_log::SteppedLog::close).map_err(crash)?;
+    found
+        .overruling_vote()
+        .accept_stepped(meta)
+        .and_then(tidemark_log::SteppedLog::close)
+        .map_err(crash)?;
     world.disks[machine].note_identity_saved(host);
     Ok(last)
 }

@@ -28,6 +28,7 @@ pub(crate) use writer::Writer;
 use crate::catalog::Catalog;
 use crate::mark_copy::MarkCopy;
 use crate::mutex::Mutex;
+use crate::op::Ballot;
 use crate::runtime::RuntimeFile;
 use crate::{Config, Error, Notice, Op, Reader, Result, Stats, Ticket, Turn};
 
@@ -58,13 +59,13 @@ impl Engine {
     pub fn new(
         disk: Arc<dyn Disk>,
         config: Config,
-        catalog: Catalog,
+        (catalog, ballot): (Catalog, Ballot),
         allocator: SegmentAllocator,
         runtime: RuntimeFile,
         mark_copy: Option<MarkCopy>,
         listener: Listener,
     ) -> Self {
-        let queue = queue::Queue::new(catalog.terms.clone());
+        let queue = queue::Queue::new(catalog.terms.clone(), ballot);
         let catalog = Arc::new(Mutex::new(catalog));
         Self {
             reader: Reader::new(

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use crate::format::record;
+use crate::op::Ballot;
 use crate::{Config, Entry, Error, Index, Op, Result, Terms, Ticket};
 
 #[derive(Debug)]
@@ -17,6 +18,8 @@ pub(super) struct Queue {
     last_ticket: Ticket,
     /// The log as it will be once the queue is empty.
     pub terms: Terms,
+    /// Its term and vote by then.
+    ballot: Ballot,
     /// The number of unfinished suffix truncations and resets. No prefix is truncated while there
     /// is one.
     pub pending_rewinds: usize,
@@ -39,13 +42,20 @@ impl Queued {
     }
 
     fn is_barrier(&self) -> bool {
-        matches!(self.op, Op::TruncateSuffix { .. } | Op::Reset(_) | Op::Save(_))
+        matches!(self.op, Op::TruncateSuffix { .. } | Op::Reset(_) | Op::Save(_) | Op::Overrule(_))
     }
 }
 
 impl Queue {
-    pub fn new(terms: Terms) -> Self {
-        Self { ops: VecDeque::new(), bytes: 0, last_ticket: Ticket(0), terms, pending_rewinds: 0 }
+    pub fn new(terms: Terms, ballot: Ballot) -> Self {
+        Self {
+            ops: VecDeque::new(),
+            bytes: 0,
+            last_ticket: Ticket(0),
+            terms,
+            ballot,
+            pending_rewinds: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -81,7 +91,15 @@ impl Queue {
             }
             // The request stays in force until the next one, so it must not cover later entries.
             Op::TruncatePrefix { through, .. } => *through = last.min(*through),
-            Op::Save(meta) => meta.validate()?,
+            Op::Save(meta) => {
+                meta.validate()?;
+                self.ballot.check_kept_by(meta)?;
+                self.ballot = Ballot::of(meta);
+            }
+            Op::Overrule(meta) => {
+                meta.validate()?;
+                self.ballot = Ballot::of(meta);
+            }
             Op::Sync => {}
         }
         self.last_ticket.0 += 1;

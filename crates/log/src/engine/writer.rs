@@ -68,7 +68,9 @@ impl Writer {
                 self.barrier(engine, *ticket, |w| w.truncate_suffix(engine, *from))?;
             }
             Op::Reset(base) => self.barrier(engine, *ticket, |w| w.reset(engine, *base))?,
-            Op::Save(meta) => self.barrier(engine, *ticket, |w| w.save(engine, meta))?,
+            Op::Save(meta) | Op::Overrule(meta) => {
+                self.barrier(engine, *ticket, |w| w.save(engine, meta))?;
+            }
             _ => self.write_batch(engine, &taken, *ticket)?,
         }
         self.taken = taken;
@@ -128,7 +130,7 @@ impl Writer {
                 Op::Append(entries) => entries.iter().try_for_each(|e| self.append(engine, e))?,
                 Op::TruncatePrefix { .. } => {}
                 Op::Sync => is_urgent = true,
-                Op::TruncateSuffix { .. } | Op::Reset(_) | Op::Save(_) => {
+                Op::TruncateSuffix { .. } | Op::Reset(_) | Op::Save(_) | Op::Overrule(_) => {
                     unreachable!("a barrier is alone")
                 }
             }

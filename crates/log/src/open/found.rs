@@ -265,7 +265,7 @@ impl Found {
 
     /// Makes `meta` durable, then repairs the log, sets its marks to its end and opens it.
     ///
-    /// After a crash in here, the next open either finds `meta`, or finds all that this one did.
+    /// `meta` must keep the term and vote [that were found](Self::meta), or raise the term. After a crash in here, the next open either finds `meta`, or finds all that this one did.
     ///
     /// `on_notice` is called on the log's threads, one call at a time. It may submit and read, but
     /// the log waits while it runs.
@@ -301,6 +301,16 @@ impl Found {
     pub fn under_new_id(mut self) -> Self {
         if let Some(record) = &mut self.plan.record {
             record.log_id = self.plan.disk.nonce();
+        }
+        self
+    }
+
+    /// Lets the log be accepted with any term and vote. That is safe only if the node takes another id: a new
+    /// one, or an earlier one together with the vote that it had given.
+    #[must_use]
+    pub fn overruling_vote(mut self) -> Self {
+        if let Some(record) = &mut self.plan.record {
+            record.meta = Meta::default();
         }
         self
     }

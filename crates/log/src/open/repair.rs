@@ -31,6 +31,7 @@ use crate::format::head;
 use crate::format::meta::MetaRecord;
 use crate::layout::is_shared;
 use crate::mark_copy::MarkCopy;
+use crate::op::Ballot;
 use crate::runtime::{RuntimeCopy, RuntimeFile, supersede_copies};
 use crate::{Meta, Result, layout};
 
@@ -51,6 +52,9 @@ impl RepairPlan {
         } = self;
         let dir = &config.dir;
         meta.validate()?;
+        if let Some(saved) = &record {
+            Ballot::of(&saved.meta).check_kept_by(&meta)?;
+        }
         if record.is_none() {
             aside::finish(&*disk, dir)?;
             sync_ancestors(&*disk, dir)?;
@@ -132,8 +136,8 @@ impl RepairPlan {
         let allocator =
             allocator(&*disk, dir, survey.list_files, cuts, survey.list.numbers().collect())?;
         let mark_copy = MarkCopy::open(&*disk, &config)?;
-        let catalog = Catalog::new(survey.list);
-        let engine = Engine::new(disk, config, catalog, allocator, runtime, mark_copy, listener);
+        let contents = (Catalog::new(survey.list), Ballot::of(&record.meta));
+        let engine = Engine::new(disk, config, contents, allocator, runtime, mark_copy, listener);
         Ok((engine, Writer::new(meta_files, record), lock))
     }
 }

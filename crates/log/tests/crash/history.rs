@@ -108,7 +108,7 @@ impl History {
                 through: Index(rng.u64(base.0..=last.index.0)),
                 retain_bytes: rng.choice([0, 0, 5000]).unwrap(),
             },
-            6 | 7 => Op::Save(Meta {
+            6 | 7 => Op::Overrule(Meta {
                 term: Term(rng.u64(..)),
                 vote: rng.bool().then(|| rng.u64(..5)),
                 host: bytes(rng, &[0, 100, 3000, 9000]).into(),

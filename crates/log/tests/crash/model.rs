@@ -112,7 +112,7 @@ impl Model {
             Op::TruncatePrefix { through, .. } => {
                 self.trim_allowed = self.trim_allowed.max(through);
             }
-            Op::Save(meta) => state.meta = meta,
+            Op::Save(meta) | Op::Overrule(meta) => state.meta = meta,
             Op::Sync => {}
             other => panic!("the model does not know {other:?}"),
         }

@@ -98,7 +98,7 @@ impl Examiner {
             Verdict::PossiblyLost { reason, .. } if *reason != Loss::CacheLost);
         let salvageable = is_damaged.then(|| self.salvageable(disk)).transpose()?;
         let meta = Meta { term: Term(self.rng.u64(..)), vote: None, host: "doubt".into() };
-        let log = found.accept_stepped(meta.clone()).map_err(words)?;
+        let log = found.overruling_vote().accept_stepped(meta.clone()).map_err(words)?;
         let machines = disk.take_forks();
         for (machine, cache_kept) in
             machines.iter().flat_map(|m| [(m.fork(), true), (m.fork(), false)])

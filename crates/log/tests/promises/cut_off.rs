@@ -89,7 +89,7 @@ const LIMITS: [(Option<ErrorKind>, Option<ErrorKind>); 3] = [
 
 fn open_limited(rig: &Rig, (link, mkdir): (Option<ErrorKind>, Option<ErrorKind>)) -> SteppedLog {
     let disk = Arc::new(Limited { disk: rig.disk.clone(), link, mkdir });
-    Log::examine(disk, rig.config.clone()).unwrap().accept_stepped(vote(1)).unwrap()
+    Log::examine(disk, rig.config.clone()).unwrap().accept_stepped(vote(9)).unwrap()
 }
 
 /// An append of entries that `tag` tells from others of the same term.

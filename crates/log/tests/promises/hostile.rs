@@ -90,7 +90,8 @@ pub fn open_after(script: &[u8]) {
         assert_eq!(found.meta, vote(9));
         assert!(last.index.0 == LAST || matches!(found.verdict, Verdict::PossiblyLost { .. }));
     }
-    let mut log = found.accept_stepped(vote(10)).unwrap();
+    // A forged record may have any term.
+    let mut log = found.overruling_vote().accept_stepped(vote(10)).unwrap();
     let next = Entry { index: last.index + 1, term: last.term, ..entry(0) };
     apply(&mut log, Op::Append(vec![next.clone()]));
     apply(&mut log, Op::TruncatePrefix { through: last.index, retain_bytes: 20_000 });

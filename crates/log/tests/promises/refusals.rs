@@ -40,6 +40,36 @@ fn a_bad_operation_is_refused_whole_and_the_log_goes_on() {
 }
 
 #[test]
+fn a_term_or_a_vote_is_forgotten_only_by_an_explicit_call() {
+    let rig = Rig::new();
+    let ballot = |term, vote| Meta { term: Term(term), vote, ..Meta::default() };
+    let log = rig.open();
+    // Each is judged against the one before it, although none has been written yet.
+    for meta in [ballot(20, None), ballot(20, Some(1)), ballot(20, Some(1)), ballot(21, Some(2))] {
+        log.submit(Op::Save(meta)).unwrap();
+    }
+    let forgetful = [ballot(20, Some(2)), ballot(21, Some(1)), ballot(21, None)];
+    let is_refusal =
+        |error| matches!(error, Error::TermForgotten { .. } | Error::VoteForgotten { .. });
+    for meta in forgetful.clone() {
+        assert!(is_refusal(log.submit(Op::Save(meta)).unwrap_err()));
+    }
+    log.close().unwrap();
+    for meta in forgetful {
+        assert!(is_refusal(rig.examine().unwrap().accept_stepped(meta).unwrap_err()));
+    }
+    assert_eq!(rig.examine().unwrap().meta, ballot(21, Some(2)));
+
+    let found = rig.examine().unwrap().overruling_vote();
+    let mut log = found.accept_stepped(ballot(21, Some(3))).unwrap();
+    assert!(is_refusal(log.submit(Op::Save(ballot(21, Some(2)))).unwrap_err()));
+    apply(&mut log, Op::Overrule(ballot(21, Some(4))));
+    assert!(is_refusal(log.submit(Op::Save(ballot(21, Some(3)))).unwrap_err()));
+    log.close().unwrap();
+    assert_eq!(rig.examine().unwrap().meta, ballot(21, Some(4)));
+}
+
+#[test]
 fn a_full_queue_refuses_appends_until_it_drains() {
     let mut rig = Rig::new();
     rig.config.queue_bytes_max = 1000;

@@ -105,7 +105,7 @@ pub struct Replica {
 impl Replica {
     /// Starts on a log that was accepted with `start.meta()`, and has these terms.
     pub fn new(config: Config, start: Start, terms: Terms) -> Self {
-        let Start { identity, term, vote, state, complaint, is_adopted } = start;
+        let Start { identity, term, vote, state, complaint, is_adopted, .. } = start;
         let mut rng = Rng::with_seed(config.seed);
         let mut cx = Context::new(config, identity, term, vote, terms);
         adoption::resume(&mut cx);

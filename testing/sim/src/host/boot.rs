@@ -186,7 +186,7 @@ impl World {
     ) -> Result<SteppedLog, BootFailure> {
         self.note_found(machine, &found, start);
         let (meta, terms, disk) = (start.meta(), found.terms.clone(), start.identity.disk);
-        let log = found.accept_stepped(meta.clone())?;
+        let log = start.prepare(found).accept_stepped(meta.clone())?;
         self.machines[machine].fork.take_if(|fork| *fork > terms.last().index);
         self.history.note_cut(machine, terms.last().index + 1);
         self.history.for_machine(machine, |it| it.note_durable(disk, terms.last()));
