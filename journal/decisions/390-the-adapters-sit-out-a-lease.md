@@ -24,4 +24,5 @@ A floor of unknown extent would have held every later reboot up until the next e
 
 **Cost.** Each reboot, move and stop of over 30 s keeps a member away for 31 s more, and a power cut does that to the cluster. A cluster of one then needs a vouch. A runtime directory on a disk would make every restart cost that, so the open refuses it.
 
-**Checks.** The random histories of both adapters now stop members for long, move them and roll disks back. No model covers the adapters.
+**Checks.** The random histories of both adapters now stop members for long, move them and roll disks back. 600 of openraft, with 706 rollbacks, and 400 of raft-rs passed.
+Three members of each adapter were also rolled from the build before to this one, back and on again, with reboots and snapshots. That check was not kept. No model covers the adapters.
