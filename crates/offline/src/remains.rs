@@ -497,7 +497,9 @@ impl Remains {
 
     /// All spans that the new cluster will refuse. Those that were never released are among them.
     pub fn refused_spans(&self) -> Vec<KeySpan> {
-        let unreleased = self.state.as_ref().map(ReadableState::unreleased_spans);
+        // The release may be among the entries that follow the state.
+        let state = self.state.as_ref().filter(|_| !self.policy.quarantine().is_empty());
+        let unreleased = state.map(ReadableState::unreleased_spans);
         [self.missing_spans(), unreleased.unwrap_or_default()].concat()
     }
 }

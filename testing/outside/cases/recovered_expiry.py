@@ -51,6 +51,10 @@ def uncommitted_expiry(rig):
     control(rig.recover(a), "no seed")
     rig.boot(nodes, releases_spans=False)
     if rig.armed and all(is_in_doubt(n, key) for n in nodes):
+        rig.release_spans(nodes)
+        insist(a.etcd.get, key)
+        stop(nodes)
+        require(rig.recover(a), "a second recovery asks for consent to spans that were released")
         return "the hold is in quarantine"
     held, passed = insist(a.etcd.get, key).rows(), now() - sent
     premise(passed < TTL, "the recovery was too slow")

@@ -92,6 +92,11 @@ async fn a_lease_whose_end_may_not_have_committed_is_neither_held_nor_free() {
     assert_eq!(etcdctl(&node.client, "get lock/ --prefix").await.unwrap(), "lock/alice\nheld\n");
     assert_eq!([renew(node, &[1]).await, renew(node, &[2]).await], [Ok((1, TTL)), Ok((2, 0))]);
     node.await_status("no warning", |it| !it.warnings.concat().contains(RELEASE)).await;
+
+    // Its last snapshot has the quarantine, and only its log has the release.
+    cluster.nodes.iter_mut().for_each(Node::kill);
+    let said = cluster.nodes[0].recover("--accept-loss").await.unwrap();
+    assert!(!said.contains("release-spans"), "{said}");
 }
 
 #[tokio::test]
