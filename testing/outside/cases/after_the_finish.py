@@ -1,4 +1,4 @@
-"""Logins through the upgrade from version 0.1 (RELEASED_BINARY), and a seed's first span."""
+"""Logins through the upgrade from the last release (PREVIOUS_BINARY), and a seed's first span."""
 
 import os
 import signal
@@ -15,9 +15,9 @@ from .rights_and_audit import add_user, call, log_in, turn_users_on
 
 @case("kept-logins-end-as-others-do")
 def kept_logins(rig: Rig) -> str:
-    """140 users log in under version 0.1. The cluster is upgraded, and all nodes are killed. Their tokens must work,
+    """140 users log in under the last release. The upgrade is finished (disarmed: not), and all nodes are killed. Their tokens must work,
     but only until a change of password, a new user of the same name, or `auth disable`."""
-    new, rig.binary = rig.binary, os.environ["RELEASED_BINARY"]
+    new, rig.binary = rig.binary, os.environ["PREVIOUS_BINARY"]
     a, *_ = nodes = rig.cluster(3)
     root, rig.binary = turn_users_on(a.etcd), new
     def join(i):
@@ -27,10 +27,12 @@ def kept_logins(rig: Rig) -> str:
     def come_back(some):
         for n in start(some):
             control(until(lambda n=n: call(n.etcd, root, "KV/Range", encode((1, "k"))), 30), n.says)
-    stop(nodes, signal.SIGTERM)
-    come_back(nodes)
+    for n in nodes:
+        n.stop(signal.SIGTERM)
+        come_back([n])
     def works(token):
         return [bool(call(n.etcd, token, method, encode((1, "k")))) for n in nodes for method in ("KV/Put", "KV/Range")]
+    control(not rig.armed or rig.attempt("upgrade", "finish", "--endpoints", endpoints(nodes), "--user", "root:secret"), "not finished")
     for _ in range(4):
         require(all(map(all, each(works, tokens))), "a token ended at the finish")
         time.sleep(1)

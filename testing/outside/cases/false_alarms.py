@@ -233,8 +233,9 @@ def sound_returns(rig: Rig, is_mixed: bool) -> str:
             x.stop()
             if not until(others[0].serves, 5):
                 serving(start([x]))
-                serving(nodes)
+                rig.release_spans(serving(nodes))
                 continue
+            rig.release_spans(others)
         outrun(others)
         if way in ("readd", "finish"):
             x.binary = draw.choice((old, new, new))

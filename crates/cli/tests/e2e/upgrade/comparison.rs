@@ -49,7 +49,7 @@ fn list_a_difference(node: &Node) -> std::path::PathBuf {
 
 /// Starts all but the last member of a sample. Its disks count as rebooted until all have met, which they first do while
 /// a listed difference keeps them from comparing their rows.
-async fn start_without_the_last(cluster: &mut Cluster) {
+pub async fn start_without_the_last(cluster: &mut Cluster) {
     let lists: Vec<_> = cluster.nodes.iter().map(list_a_difference).collect();
     cluster.nodes.iter_mut().for_each(Node::start);
     for node in &cluster.nodes {

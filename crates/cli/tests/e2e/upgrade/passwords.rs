@@ -11,6 +11,7 @@ use tidemark_kv::users::Login;
 use tidemark_kv::writes_of;
 use tidemark_log::{Log, RealDisk};
 
+use super::comparison::start_without_the_last;
 use super::features::archive;
 use super::unpack;
 use crate::cluster::Cluster;
@@ -32,7 +33,8 @@ fn forge_tokens(node: &Node) -> [&'static str; 2] {
 }
 
 async fn admits_any(node: &Node, tokens: [&'static str; 2]) -> bool {
-    let read = pb::RangeRequest { key: "hold".into(), ..Default::default() };
+    // Only an empty range is served at version 10.
+    let read = pb::RangeRequest { key: "a".into(), range_end: "a".into(), ..Default::default() };
     let admits = async |token| {
         let client = Client::new(&node.client).with_timeout(TIME_LIMIT);
         let client = client.with_metadata(vec![("token", token)].leak());
@@ -49,10 +51,9 @@ async fn admits_any(node: &Node, tokens: [&'static str; 2]) -> bool {
 async fn after_the_upgrade_an_old_hash_makes_no_token_and_its_password_still_logs_in() {
     let (_lock, mut cluster) = unpack(&archive("cluster-5")).await;
     let forged = forge_tokens(&cluster.nodes[0]);
-    cluster.start_all().await;
+    start_without_the_last(&mut cluster).await;
     assert!(admits_any(&cluster.nodes[0], forged).await, "the tokens are not well made");
-    let finish = format!("upgrade finish --user root:secret --endpoints {}", cluster.endpoints());
-    eventually("the finish", async || tidemark(&finish).await).await;
+    cluster.start_all().await;
     let is_barred =
         async || (!admits_any(&cluster.nodes[0], forged).await).then_some(()).ok_or("admitted");
     eventually("a refusal", is_barred).await;
