@@ -14,5 +14,10 @@
 
 **Cost.** In that case a relaxed cluster now waits for the operator. A status has a new field.
 
-**A holder that loses its log** in the same power cut still counts as gone, even if its state has the writes. Its votes and its id went with the log, so it cannot be adopted. Every holder has then failed, which relaxed mode does not promise to survive.
-The loss is reported, and that node sets its state aside.
+## A holder that has lost its log
+
+Such a disk also answers under a new id, and counted as gone although its state had the writes: `relaxed-holder-loses-its-log`. An election in doubt now awaits any disk in a voter's seat that is longer and is no member. It cannot be adopted, so the status says to recover from it or to empty it.
+
+A learner in that seat is not awaited, as a first trial had it. A power cut would then need an operator whenever a new disk was catching up.
+
+The model of disks and the simulator's `a_relaxed_cluster_gives_up_no_write_whose_holder_has_lost_only_its_log` catch the mutant `LongerStateIsGone`.

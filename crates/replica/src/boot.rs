@@ -23,6 +23,7 @@ use tidemark_mutant::mutant;
 use crate::address::is_same_address;
 use crate::safety::rollback;
 use crate::safety::vouching::{self, has_lease};
+use crate::saved::lost_time::Vouch;
 use crate::{Config, DiskId, Doubt, Halt, Identity, Membership, Name, Rejoin};
 
 /// What the host found in the state directory.
@@ -166,6 +167,9 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     let counts_at_once = is_adopted && vouching::age_needed(&identity, config.host).is_zero();
     if identity.doubt.is_confirmed() || counts_at_once {
         identity.confirm(config.host);
+    }
+    if counts_at_once {
+        identity.clocks.note_confirmed(Some(Vouch::Given));
     }
     let is_outdated = is_known_to_be_old(rejoin, copied);
     let has_moved = has_moved(&identity, config);

@@ -10,7 +10,7 @@ use crate::search::{Search, Searchable};
 
 const SEATS: usize = 3;
 
-/// One wrong rule. All but the last two are rules that Tidemark once had.
+/// One wrong rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mutant {
     /// A disk keeps its id at another address.
@@ -23,6 +23,8 @@ pub enum Mutant {
     StartEndsLease,
     /// It holds for any later process.
     VouchForAnyProcess,
+    /// It also covers the members that a node first meets after it has committed.
+    VouchCoversLateMembers,
 }
 
 /// What is done with the disks.
@@ -34,11 +36,13 @@ pub enum Scenario {
     Staging,
     /// One disk is rolled back to a snapshot, in a reboot.
     Rollback,
+    /// One machine, for which the operator may have vouched, is restored with its memory.
+    Restore,
 }
 
 impl Scenario {
     /// Every scenario.
-    pub const ALL: [Self; 3] = [Self::Move, Self::Staging, Self::Rollback];
+    pub const ALL: [Self; 4] = [Self::Move, Self::Staging, Self::Rollback, Self::Restore];
 
     /// With a third write, five machines have 14 million states.
     fn writes_max(self) -> u8 {
@@ -67,6 +71,12 @@ pub enum Step {
     Copy(usize),
     /// Machine 0 reboots on that copy.
     RollBack,
+    /// Machine 0 is copied with its memory.
+    TakeImage,
+    /// It goes on from that image.
+    Restore,
+    /// It hears the machines whose bits are set, and compares their clocks with its own.
+    Meet(u8),
     /// The operator sends a request to vouch for the process on this machine.
     Ask(usize),
     /// That request arrives, perhaps again.
@@ -92,6 +102,18 @@ struct Machine {
     has_lease: bool,
     /// What only the operator knows: no other copy has started since the two parted.
     is_latest: bool,
+    /// Only machine 0 of a restore has this.
+    clocks: Option<Clocks>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Clocks {
+    /// A bit for each machine that it has met in this boot.
+    met: u8,
+    /// Present if the operator has confirmed it. It says whether it has committed since.
+    has_used_vouch: Option<bool>,
+    /// Those of them that it last met before it was restored, and whose clocks show that.
+    witnesses: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -157,7 +179,40 @@ impl Cluster {
         earlier.is_none().then_some(())
     }
 
+    /// A machine that has lost time, or meets only new clocks after it has used a vouch, starts again unconfirmed.
+    fn meet(self, state: &mut State, bits: u8) -> Option<()> {
+        let machine = state.machines[0].as_mut().filter(|it| it.process.is_some())?;
+        let clocks = machine.clocks.as_mut()?;
+        let may_have_lost_time = if bits & clocks.met == 0 {
+            clocks.has_used_vouch == Some(true) && !self.has(Mutant::VouchCoversLateMembers)
+        } else {
+            bits & clocks.witnesses != 0
+        };
+        clocks.met |= bits;
+        if may_have_lost_time {
+            *clocks = Clocks::default();
+            machine.process = Some(Process::default());
+            machine.is_confirmed = false;
+        }
+        Some(())
+    }
+
+    /// An image from between a vouch and its first commit is beyond any rule. It sees the same if the vouch came later.
+    fn take_image(state: &mut State) -> Option<()> {
+        let image = state.machines[0].filter(|it| it.process.is_some() && it.is_confirmed)?;
+        let clocks = image.clocks.filter(|it| it.has_used_vouch != Some(false))?;
+        let clocks = Some(Clocks { witnesses: clocks.met, ..clocks });
+        state
+            .snapshot
+            .replace(Machine { is_latest: false, clocks, ..image })
+            .is_none()
+            .then_some(())
+    }
+
     fn commit(self, state: &mut State, bits: u8) -> Option<()> {
+        if self.scenario == Scenario::Restore && bits & 1 != 0 {
+            self.meet(state, bits & !1)?;
+        }
         let chosen: Vec<usize> = (0..2 * SEATS).filter(|at| bits & 1 << at != 0).collect();
         let voter = |&at: &usize| {
             let takes_part = |it: &Machine| it.is_voter && it.process.is_some();
@@ -174,6 +229,10 @@ impl Cluster {
         for at in chosen {
             let machine = state.machines[at].as_mut()?;
             machine.writes = state.acknowledged;
+            if let Some(clocks) = &mut machine.clocks {
+                clocks.has_used_vouch =
+                    clocks.has_used_vouch.and(machine.is_confirmed.then_some(true));
+            }
             if !machine.is_confirmed {
                 confirm(machine);
                 // Both of the others have saved this start.
@@ -221,9 +280,15 @@ impl Model for Cluster {
             was_confirmed_here: true,
             has_lease: true,
             is_latest: true,
+            clocks: None,
         };
+        let mut machines = std::array::from_fn(|at| (at < SEATS).then_some(original));
+        if self.scenario == Scenario::Restore {
+            let clocks = Some(Clocks { met: 0b110, ..Clocks::default() });
+            machines[0] = Some(Machine { clocks, ..original });
+        }
         vec![State {
-            machines: std::array::from_fn(|at| (at < SEATS).then_some(original)),
+            machines,
             snapshot: None,
             request: None,
             acknowledged: 0,
@@ -240,7 +305,13 @@ impl Model for Cluster {
         for at in 0..2 * SEATS {
             steps.extend([Step::Start(at), Step::Stop(at), Step::Reboot(at), Step::Ask(at)]);
         }
-        steps.extend([Step::Wait, Step::RollBack, Step::Vouch, Step::Copy(0)]);
+        steps.extend([Step::Wait, Step::Vouch]);
+        if self.scenario == Scenario::Restore {
+            steps.retain(|step| !matches!(step, Step::Ask(1..)));
+            steps.extend([Step::TakeImage, Step::Restore]);
+            return steps.extend([0b010, 0b100, 0b110].map(Step::Meet));
+        }
+        steps.extend([Step::RollBack, Step::Copy(0)]);
         steps.extend((self.scenario == Scenario::Staging).then_some(Step::Copy(1)));
     }
 
@@ -250,7 +321,14 @@ impl Model for Cluster {
             Step::Commit(bits) => self.commit(&mut state, bits)?,
             Step::Start(at) => self.start(&mut state, at)?,
             Step::Stop(at) => state.machines[at].as_mut()?.process = None,
-            Step::Reboot(at) => stopped(&mut state, at)?.has_lease = false,
+            Step::Reboot(at) => {
+                let machine = stopped(&mut state, at)?;
+                machine.has_lease = false;
+                machine.clocks = machine.clocks.map(|_| Clocks::default());
+            }
+            Step::TakeImage => Self::take_image(&mut state)?,
+            Step::Restore => state.machines[0] = Some(before.snapshot?),
+            Step::Meet(bits) => self.meet(&mut state, bits)?,
             Step::Wait => {
                 for machine in state.machines.iter_mut().flatten() {
                     match &mut machine.process {
@@ -277,6 +355,9 @@ impl Model for Cluster {
             let needs_no_wait = machine.was_confirmed_here || self.has(Mutant::VouchAtOnce);
             let is_due = |it: Process| it.is_vouched_for && (needs_no_wait || it.has_run_for_lease);
             if machine.process.is_some_and(is_due) {
+                if let Some(clocks) = machine.clocks.as_mut().filter(|_| !machine.is_confirmed) {
+                    clocks.has_used_vouch = Some(false);
+                }
                 confirm(machine);
             }
         }

@@ -19,6 +19,7 @@ fn every_mutant_is_caught() {
         (Scenario::Move, Mutant::VouchAtOnce),
         (Scenario::Move, Mutant::StartEndsLease),
         (Scenario::Rollback, Mutant::VouchForAnyProcess),
+        (Scenario::Restore, Mutant::VouchCoversLateMembers),
     ] {
         assert!(search(scenario, Some(mutant)).violation.is_some(), "{mutant:?} breaks nothing");
     }

@@ -90,6 +90,15 @@ fn relaxed_mode_loses_only_what_it_may() {
 }
 
 #[test]
+fn relaxed_mode_gives_up_no_write_whose_holder_has_lost_only_its_log() {
+    let budget =
+        Budget { elections: 2, writes: 1, power_cuts: 1, lost_logs: 1, ..Budget::default() };
+    let scenario = Scenario { budget, ..Scenario::RELAXED };
+    assert_safe(scenario, "a second leader commits");
+    assert_caught(scenario, Mutant::LongerStateIsGone, Violation::LostWrite);
+}
+
+#[test]
 fn a_follower_that_counts_commits_loses_nothing_and_no_read_misses_them() {
     assert_safe(Scenario::COUNTS, "a follower commits before its leader");
     for (scenario, mutant) in [

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 from cases import case
-from rig import Node, Rig, by_role, insist, never_forgets, now, premise, sell, serving, sh, start, stop
+from rig import Node, Rig, by_role, insist, never_forgets, now, premise, require, sell, serving, sh, start, still_shows, stop
 
 from .record import Run
 
@@ -17,7 +17,8 @@ def last_index(rig: Rig, node: Node) -> int:
 @case("relaxed-holder-loses-its-log")
 def holder_loses_its_log(rig: Rig) -> str:
     """D and E are stopped while A, B and C sell slots. A and B lose power. C stops with every sale in its state, and loses its log
-    (disarmed: it does not). All five start. They may wait for an operator, but must show no sold slot as free."""
+    (disarmed: it does not). All five start. They may wait for an operator, but must show no sold slot as free.
+    If they wait, they must name C, and a recovery from C must keep every sale."""
     run = Run(rig, 5, "relaxed", megabytes=400, election_timeout="1s")
     sold = sell(rig.boot(run.nodes)[0], 20)
     a, b, c, d, e = by_role(run.nodes)
@@ -37,4 +38,9 @@ def holder_loses_its_log(rig: Rig) -> str:
         preview = rig.tool("recover", c.dir, "--runtime-dir", c.runtime, keep=1 << 20)[1]
         premise(f"up to index {revision} " in preview, "C's state lacks the last sale")
     never_forgets(start([c, a, b, d, e]), sold, 20)
+    if rig.armed:
+        require(f"{c}'s disk has lost its id" in a.says(), a.says)
+        stop(run.nodes, signal.SIGTERM)
+        require(rig.recover(c) and rig.complete(c, old=[a, b, d, e]), c.says)
+        still_shows(run.nodes, sold)
     return "no sale was given up"

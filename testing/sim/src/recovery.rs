@@ -229,6 +229,7 @@ pub fn adopt_waiting_nodes(world: &mut World, machines: &[usize]) -> Checked {
         if has_its_id && machines.iter().any(names_it) && !world.disks[machine].is_rolled_back() {
             match world.cluster().replica(machine).map(tidemark_replica::Replica::process) {
                 Some(process) if world.plan.seed % 2 == 1 => {
+                    world.machines[machine].was_vouched_for = true;
                     world.call(machine, tidemark_core::Operation::Vouch(process));
                 }
                 _ => adopt(world, machine)?,
@@ -251,6 +252,7 @@ pub fn adopt(world: &mut World, machine: usize) -> Checked {
     let found = found.overruling_vote();
     if found.accept_stepped(meta.clone()).and_then(tidemark_log::SteppedLog::close).is_ok() {
         disk.note_identity_saved(meta.host);
+        world.machines[machine].was_vouched_for = true;
         world.coverage.add(CoverageMark::Adopted);
     }
     Ok(())

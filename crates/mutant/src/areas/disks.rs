@@ -61,6 +61,10 @@ macro_rules! disks {
             ForgetOpeningWithLog,
             /// A relaxed cluster gives up entries that a moved directory holds.
             LongerCopyIsGone,
+            /// It gives up those in the state of a disk that has lost its log.
+            LongerStateIsGone,
+            /// The operator's word also covers the members that a node first meets long afterwards.
+            VouchCoversLateMembers,
             /// A rebooted node is confirmed by voters that would forget its start in a crash.
             ConfirmByUnsavedWitness,
             /// An empty disk comes back under the id of the one that it replaces.

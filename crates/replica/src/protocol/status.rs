@@ -4,7 +4,6 @@
 use serde::{Deserialize, Serialize};
 use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Mode, Position, Term};
-use tidemark_mutant::mutant;
 
 use crate::ids::{DiskId, Name};
 use crate::protocol::health::Health;
@@ -126,12 +125,6 @@ pub(crate) struct PeerStatus {
 }
 
 impl PeerStatus {
-    /// Whether the sender's disk may be that voter's, moved, and has a log that ends after `last`.
-    pub(crate) fn is_longer_copy_of(&self, voter: DiskId, last: Position) -> bool {
-        mutant!(LongerCopyIsGone => return false);
-        self.adoptable_as == Some(voter) && self.last > last
-    }
-
     /// Whether the sender has a complete state, and a log that is not in doubt.
     pub fn is_intact(&self) -> bool {
         self.has_complete_state && self.ack_mark.is_none()

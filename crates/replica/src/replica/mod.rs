@@ -186,6 +186,7 @@ impl Replica {
         self.cx.now += 1;
         self.cx.raft.tick_log();
         self.confirm_if_vouched_for();
+        self.note_use_of_vouch();
         version::forget_failed_raise(&mut self.cx);
         self.log_writer.tick(&mut self.cx);
         self.fitness.tick(&self.cx);

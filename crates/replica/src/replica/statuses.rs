@@ -190,12 +190,16 @@ impl Replica {
     }
 
     pub(super) fn handle_lost_time(&mut self, millis: u64) {
-        self.give_up_own_proposals();
         let why = format!(
             "this machine has lost {millis} ms against another member's clock, so it was suspended, \
              or restored from a snapshot"
         );
-        self.rejoin(Rejoin::Unconfirmed, &why);
+        self.count_as_rebooted(&why);
+    }
+
+    fn count_as_rebooted(&mut self, why: &str) {
+        self.give_up_own_proposals();
+        self.rejoin(Rejoin::Unconfirmed, why);
     }
 
     /// Whether a message must be ignored for what its clock shows.
@@ -216,10 +220,21 @@ impl Replica {
         if !is_one_of_several_voters || !cx.identity.doubt.is_confirmed() {
             return false;
         }
-        match cx.identity.clocks.judge_drift(sender, theirs, cx.clock) {
+        let is_member = cx.membership().member(sender.0).is_some();
+        let drift = match cx.identity.clocks.judge_drift(sender, theirs, cx.clock) {
+            Drift::Harmless if is_member => {
+                cx.identity.clocks.judge_late_member(sender.0, cx.clock)
+            }
+            drift => drift,
+        };
+        match drift {
             Drift::Harmless => return false,
             Drift::Suspect => {}
             Drift::Unexplained(millis) => self.handle_lost_time(millis),
+            Drift::Unmeasured => self.count_as_rebooted(
+                "a member has returned that was away when the operator vouched for this disk, and \
+                 no other can show that this machine has not been restored since",
+            ),
         }
         true
     }

@@ -108,7 +108,7 @@ impl Replica {
         }
         if is_confirmed_now {
             tracing::info!("confirmed after a reboot: the log has caught up with the leader's");
-            self.confirm();
+            self.confirm(None);
         }
     }
 

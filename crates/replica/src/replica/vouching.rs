@@ -3,6 +3,7 @@
 use super::Replica;
 use crate::node::context::Urgency;
 use crate::safety::vouching::{self, ProcessTag, VouchError};
+use crate::saved::lost_time::Vouch;
 use crate::serving::waiting::Waiting;
 
 impl Replica {
@@ -29,11 +30,18 @@ impl Replica {
     pub(super) fn confirm_if_vouched_for(&mut self) {
         if self.confirmed_in_seconds() == Some(0) && !self.cx.has_withdrawn() {
             tracing::info!("confirmed: the operator has vouched for this disk");
-            self.confirm();
+            self.confirm(Some(Vouch::Given));
         }
     }
 
-    pub(super) fn confirm(&mut self) {
+    pub(super) fn note_use_of_vouch(&mut self) {
+        if self.cx.leader().is_some() && self.cx.identity.clocks.note_leader() {
+            self.cx.request_save(Urgency::Prompt);
+        }
+    }
+
+    pub(super) fn confirm(&mut self, vouch: Option<Vouch>) {
+        self.cx.identity.clocks.note_confirmed(vouch);
         self.cx.identity.confirm(self.cx.config.host);
         self.cx.request_save(Urgency::Prompt);
         self.exchange.request_broadcast();

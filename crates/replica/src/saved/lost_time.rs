@@ -103,6 +103,17 @@ pub(crate) enum Drift {
     Suspect,
     /// None has, so this machine may have lost so many milliseconds.
     Unexplained(u64),
+    /// None has, and there is no earlier comparison that could show how much it may have lost.
+    Unmeasured,
+}
+
+/// What has come of the operator's word for a disk, in this boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Vouch {
+    /// It covers whichever members the node meets.
+    Given,
+    /// The node has had a leader since, and may have acknowledged writes.
+    Used,
 }
 
 /// How each member's clock has stood to this machine's. It is saved, because the process may restart
@@ -111,6 +122,12 @@ pub(crate) enum Drift {
 pub(crate) struct Clocks {
     boot: u64,
     members: BTreeMap<DiskId, Comparison>,
+    /// Present if the operator has confirmed the disk, so that it may have met only a bare majority.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    vouch: Option<Vouch>,
+    /// Our clock when a member that has never been compared was [suspected](Self::judge_late_member).
+    #[serde(skip)]
+    late_member_at: Option<u64>,
     /// The latest reading of ours that a member has echoed, on a clock that was known and in step.
     #[serde(skip)]
     in_step_at: u64,
@@ -129,6 +146,20 @@ impl Clocks {
         if boot != self.boot || was_rolled_back {
             *self = Self { boot, ..Self::default() };
         }
+    }
+
+    /// The disk has just been confirmed: by the operator, or else by catching up.
+    pub fn note_confirmed(&mut self, vouch: Option<Vouch>) {
+        self.vouch = vouch;
+    }
+
+    /// The node has a leader. Returns whether that must be saved.
+    pub fn note_leader(&mut self) -> bool {
+        let is_first = self.vouch == Some(Vouch::Given);
+        if is_first {
+            self.vouch = Some(Vouch::Used);
+        }
+        is_first
     }
 
     pub fn keep_only(&mut self, membership: &Membership) {
@@ -182,12 +213,34 @@ impl Clocks {
             return Drift::Harmless;
         }
         let since = *known.suspected_at.get_or_insert(now);
+        self.await_second_opinion(since, now, Drift::Unexplained(gained))
+    }
+
+    /// The operator's word covers only the members that a node meets before it has a leader. Any other counts
+    /// once a member whose clock it knows has shown that this machine has lost no time.
+    ///
+    /// B is away while C reboots and is vouched for. A and C sell a slot, A fails, and C is restored to before the
+    /// sale. C has never seen B's clock. If it counted in full when B returned, the two would sell that slot again.
+    ///
+    /// A node that was confirmed by catching up has met more than a majority, so one of those is in every quorum.
+    pub fn judge_late_member(&mut self, member: DiskId, now: u64) -> Drift {
+        mutant!(VouchCoversLateMembers => return Drift::Harmless);
+        if self.vouch != Some(Vouch::Used) || self.members.contains_key(&member) {
+            return Drift::Harmless;
+        }
+        // A second opinion says nothing of a restore that comes after it.
+        self.late_member_at.take_if(|at| self.in_step_at > *at && now > *at + SUSPICION_MILLIS);
+        let since = *self.late_member_at.get_or_insert(now);
+        self.await_second_opinion(since, now, Drift::Unmeasured)
+    }
+
+    fn await_second_opinion(&self, since: u64, now: u64, otherwise: Drift) -> Drift {
         if self.in_step_at > since {
             Drift::Harmless
         } else if now < since + SUSPICION_MILLIS {
             Drift::Suspect
         } else {
-            Drift::Unexplained(gained)
+            otherwise
         }
     }
 
@@ -279,6 +332,22 @@ mod tests {
         assert_eq!(judge(&mut clocks, later), Drift::Unexplained(300_000));
         clocks.compare(other, at(later), Some(later), later);
         assert_eq!(judge(&mut clocks, later), Drift::Harmless);
+    }
+
+    #[test]
+    fn a_member_that_is_first_met_after_a_vouch_was_used_needs_a_recent_second_opinion() {
+        let (mut clocks, late) = (compared(), DiskId(2));
+        clocks.note_confirmed(Some(Vouch::Given));
+        assert_eq!(clocks.judge_late_member(late, 200), Drift::Harmless);
+        assert!(clocks.note_leader() && !clocks.note_leader());
+        assert_eq!(clocks.judge_late_member(PEER.0, 200), Drift::Harmless);
+        assert_eq!(clocks.judge_late_member(late, 200), Drift::Suspect);
+        clocks.compare(PEER, at(5300), Some(300), 300);
+        assert_eq!(clocks.judge_late_member(late, 300), Drift::Harmless);
+        assert_eq!(clocks.judge_late_member(late, 9000), Drift::Suspect);
+        assert_eq!(clocks.judge_late_member(late, 9000 + SUSPICION_MILLIS), Drift::Unmeasured);
+        clocks.note_confirmed(None);
+        assert_eq!(clocks.judge_late_member(late, 20_000), Drift::Harmless);
     }
 
     #[test]

@@ -89,6 +89,8 @@ pub enum Waiting {
     Confirming,
     /// This member's disk was taken for a copy, and has entries that a relaxed cluster has otherwise lost.
     LongerCopy(Name),
+    /// Likewise, but that disk cannot be adopted, as when it has lost its log.
+    LongerState(Name),
     /// Everybody answers and nobody can win: a committed entry may exist nowhere.
     PossibleLoss,
     /// It leads, and cannot read this entry, which the others need and cannot do without.
@@ -327,6 +329,12 @@ impl fmt::Display for Waiting {
                 "{name}'s disk is a copy, and has entries that the others have lost. If no later \
                  copy of it has run, as when it was only moved, stop it and run `tidemark recover \
                  --adopt` on it. To give those entries up, start it on an empty directory"
+            ),
+            Self::LongerState(name) => write!(
+                f,
+                "{name}'s disk has lost its id, and has writes that the others have lost. If its \
+                 log's volume is not mounted, mount it. To keep those writes, make it the seed: \
+                 {IF_LOST}. To give them up, start it on an empty directory"
             ),
             Self::UnreadableEntry { index, absent } if absent.is_empty() => write!(
                 f,

@@ -77,6 +77,8 @@ pub enum Mutant {
     RelaxedNoVoids,
     /// In relaxed mode, a node acknowledges any number of entries beyond its last fsync.
     RelaxedNoWindow,
+    /// In relaxed mode, a disk that has lost its id counts as gone, although it holds more than the candidate.
+    LongerStateIsGone,
 }
 
 /// How an election ends.
@@ -222,6 +224,15 @@ impl Rules {
         }
     }
 
+    /// How many voters' seats answer with another disk, which holds no more than a log that ends at `last`.
+    pub fn gone(self, state: &State, ours: &Membership, last: Position) -> usize {
+        let holds_more =
+            |seat: Seat| state.nodes[seat].last() > last && !self.has(Mutant::LongerStateIsGone);
+        ours.voter_seats()
+            .filter(|seat| !state.is_present(ours, *seat) && !holds_more(*seat))
+            .count()
+    }
+
     /// Whether two voters, one of them unconfirmed, must wait for a third that holds more than the
     /// candidate, whose log promotes it.
     pub fn awaits_third(self, state: &State, candidate: &Node, heard: &[&Node]) -> bool {
@@ -278,7 +289,8 @@ impl Rules {
         claimants.count() >= if self.has(Mutant::BelieveOneOutsider) { 1 } else { 2 }
     }
 
-    /// Whether the voters of `membership` have a leader or can elect one, if all of them answer.
+    /// Whether the voters of `membership` have a leader or can elect one, if all of them answer, and the operator
+    /// gives up what only a disk without its id holds.
     pub fn can_work(self, state: &State, membership: &Membership) -> bool {
         let present: Vec<&Node> =
             state.present_voters(membership).map(|seat| &state.nodes[seat]).collect();

@@ -17,6 +17,8 @@ pub struct Budget {
     pub damaged_tails: u8,
     /// Disks that are replaced by empty ones.
     pub empty_disks: u8,
+    /// Disks that lose their log, and keep a state with its committed entries.
+    pub lost_logs: u8,
     /// Disks that are replaced by an earlier copy of themselves.
     pub old_copies: u8,
     /// Removed members that make up a membership.
@@ -36,6 +38,7 @@ const NOTHING: Budget = Budget {
     power_cuts: 0,
     damaged_tails: 0,
     empty_disks: 0,
+    lost_logs: 0,
     old_copies: 0,
     lies: 0,
     counters: 0,

@@ -62,6 +62,8 @@ pub enum Step {
     DamageTail { seat: Seat, kept: u8, evidence: Evidence },
     /// A node is started on an empty disk.
     EmptyDisk { seat: Seat },
+    /// A node loses its log and its id, and keeps its state.
+    LoseLog { seat: Seat },
     /// An operator copies a disk.
     TakeCopy { seat: Seat },
     /// An operator puts that copy back.
@@ -179,6 +181,9 @@ fn possible_faults(rules: Rules, state: &State, seat: Seat, steps: &mut Vec<Step
     if budget.empty_disks > 0 {
         steps.push(Step::EmptyDisk { seat });
     }
+    if budget.lost_logs > 0 {
+        steps.push(Step::LoseLog { seat });
+    }
     if budget.old_copies > 0 {
         steps.push(Step::TakeCopy { seat });
     }
@@ -216,6 +221,7 @@ pub(super) fn take(rules: Rules, before: &State, step: Step) -> Option<State> {
             damage_tail(rules, &mut state.nodes[seat], kept, evidence);
         }
         Step::EmptyDisk { seat } => empty_disk(rules, &mut state, seat),
+        Step::LoseLog { seat } => lose_log(&mut state, seat),
         Step::TakeCopy { seat } => {
             state.budget.old_copies -= 1;
             state.copy = Some((seat, state.nodes[seat]));
@@ -251,8 +257,8 @@ fn elect(rules: Rules, state: &mut State, candidate: Seat, heard: u8) -> Option<
     let membership = state.nodes[candidate].membership?;
     let seats = || (0..SEATS_MAX).filter(|seat| heard & 1 << seat != 0);
     let ballots: Vec<&Node> = seats().map(|seat| &state.nodes[seat]).collect();
-    let gone = membership.voter_count() - state.present_voters(&membership).count();
     let last = state.nodes[candidate].last();
+    let gone = rules.gone(state, &membership, last);
     let outcome = rules.judge(&membership, last, &ballots, gone);
     if outcome == Outcome::Lost
         || rules.may_not_be_alone(state, candidate)
@@ -288,7 +294,7 @@ fn check_winner(rules: Rules, state: &mut State, winner: Seat, outcome: Outcome)
         let kept = promises.held_by(&node.log);
         let membership = node.membership.expect("a candidate belongs to a cluster");
         let has_more = |seat: Seat| promises.held_by(&state.nodes[seat].log) > kept;
-        let is_still_on_a_disk = state.present_voters(&membership).any(has_more);
+        let is_still_on_a_disk = membership.voter_seats().any(has_more);
         state.promises.note_relaxed_loss(kept, is_still_on_a_disk);
     } else {
         state.promises.report(Violation::LostWrite);
@@ -423,6 +429,15 @@ fn empty_disk(rules: Rules, state: &mut State, seat: Seat) {
     } else {
         node.emptied(node.disk + 1)
     };
+}
+
+fn lose_log(state: &mut State, seat: Seat) {
+    state.budget.lost_logs -= 1;
+    state.promises.note_disk_fault();
+    let Node { membership, log, disk, .. } = state.nodes[seat];
+    let node = &mut state.nodes[seat];
+    *node = Node { membership, log, ..node.emptied(disk + 1) };
+    node.truncate(state.promises.held_by(&log));
 }
 
 /// An old copy that is recognised as one keeps its data under a new id. Any other has merely rebooted.

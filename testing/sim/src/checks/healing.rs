@@ -300,12 +300,14 @@ fn copy_that_is_awaited(world: &World) -> Option<usize> {
     }
     let longest = cluster.processes().filter(|it| is_voter(it)).map(|it| it.last).max();
     let is_named = |copy: &Process| {
-        let words = Some(Waiting::LongerCopy(name_of(copy.machine)));
-        cluster.processes().any(|it| it.core.replica().waiting() == words)
+        let words = [Waiting::LongerCopy, Waiting::LongerState].map(|it| it(name_of(copy.machine)));
+        cluster
+            .processes()
+            .any(|it| it.core.replica().waiting().is_some_and(|it| words.contains(&it)))
     };
     let mut copies = cluster.processes().filter(|it| {
         let disk = &cluster.disks[it.machine];
-        disk.is_rolled_back() || disk.may_be_taken_for_a_copy()
+        disk.is_damaged() || disk.is_rolled_back() || disk.may_be_taken_for_a_copy()
     });
     copies.find(|it| Some(it.last) > longest && is_named(it)).map(|it| it.machine)
 }

@@ -189,7 +189,8 @@ impl ReplicaChecker<'_> {
             return Ok(());
         }
         if rejoin == Rejoin::Unconfirmed {
-            let has_cause = self.machines[machine].lost_time >= LOST_TIME_MIN;
+            let has_cause = self.machines[machine].lost_time >= LOST_TIME_MIN
+                || self.machines[machine].was_vouched_for;
             require!(has_cause, NoFalseAlarm, "n{machine} says that it has lost time");
             self.coverage.hit(machine, CoverageMark::LostTime);
             return Ok(());

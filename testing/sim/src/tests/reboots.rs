@@ -623,3 +623,27 @@ fn a_relaxed_cluster_goes_on_and_reports_the_loss_once_the_longer_copy_is_emptie
         Ok(())
     });
 }
+
+#[test]
+pub fn a_relaxed_cluster_gives_up_no_write_whose_holder_has_lost_only_its_log() {
+    catches(Mutant::LongerStateIsGone, Promise::Durability, &lazy(5), |world| {
+        let [one, two, holder, behind @ ..] = world.come_to_rest::<5>()?;
+        world.isolate(&behind);
+        world.write(one, 5)?;
+        world.run_for(4 * TICK)?;
+        let last = world.last(holder);
+        world.switch_off(&[one, two])?;
+        world.restart(&[holder], Stop::Clean, &[DiskFault::MetaLost])?;
+        world.restart(&[one, two], Stop::PowerLoss, &[])?;
+        world.isolate_only(&[]);
+        if world.last(one).max(world.last(two)) >= last {
+            return Ok(());
+        }
+        world.run_for(2 * A_WHILE)?;
+        require!(world.leader().is_none(), Durability, "a leader lacks writes that still exist");
+        for machine in [one, holder] {
+            assert_eq!(world.node(machine).waiting(), Some(Waiting::LongerState(name_of(holder))));
+        }
+        Ok(())
+    });
+}

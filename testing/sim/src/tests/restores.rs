@@ -573,3 +573,52 @@ fn three_of_five_serve_although_one_of_them_has_stood_still() {
         world.await_service(paused)
     });
 }
+
+/// One of three is cut off, while another reboots and is adopted. Returns the leader and those two.
+fn adopt_while_one_is_away(world: &mut World) -> Checked<[usize; 3]> {
+    let [holder, adopted, away] = world.come_to_rest::<3>()?;
+    world.isolate(&[away]);
+    world.restart(&[adopted], Stop::PowerLoss, &[])?;
+    crate::recovery::adopt(world, adopted)?;
+    world.run_for(2 * A_WHILE)?;
+    Ok([holder, adopted, away])
+}
+
+#[test]
+pub fn a_restore_after_an_adoption_loses_no_write_beside_a_member_that_it_has_never_met() {
+    fn run(world: &mut World, restarts: bool) -> Checked {
+        let (_, mut images) = world.rest_and_take_images::<3>()?;
+        let [holder, restored, _] = adopt_while_one_is_away(world)?;
+        adopt_while_one_is_away(&mut images)?;
+        world.write(holder, 3)?;
+        world.switch_off(&[holder])?;
+        world.restore(restored, &mut images)?;
+        if restarts {
+            world.restart(&[restored], Stop::Kill, &[])?;
+        }
+        world.isolate_only(&[]);
+        world.run_for(3 * A_WHILE)?;
+        bring_back(world, holder)
+    }
+    let scenarios: [Scenario; 2] = [|world| run(world, false), |world| run(world, true)];
+    for scenario in scenarios {
+        let plan = Plan::plain(Strict, 3);
+        catches(Mutant::VouchCoversLateMembers, Promise::Durability, &plan, scenario);
+    }
+}
+
+#[test]
+fn a_member_that_was_away_during_an_adoption_returns_without_a_restart_or_an_election() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [holder, adopted, away] = adopt_while_one_is_away(world)?;
+        let standing = |it: &World| (it.node(adopted).process(), it.node(adopted).term());
+        let before = standing(world);
+        world.isolate_only(&[]);
+        world.await_service(away)?;
+        world.run_for(2 * A_WHILE)?;
+        assert_eq!(standing(world), before);
+        world.switch_off(&[holder])?;
+        world.run_for(2 * A_WHILE)?;
+        world.await_service(adopted)
+    });
+}

@@ -382,3 +382,18 @@ fn random_runs_with_late_acknowledgements_keep_every_promise() {
         }
     }
 }
+
+/// The leader sees just what it would if it had been restored with its memory, and this write took the index of a lost one.
+#[test]
+fn a_relaxed_leader_keeps_a_write_that_only_its_followers_knew_to_be_committed() {
+    heals(&super::doubt::lazy(3), |world| {
+        let [leader, followers @ ..] = world.come_to_rest::<3>()?;
+        write_behind_the_leaders_back(world, leader, followers[0])?;
+        let acknowledged = world.node(followers[0]).committed();
+        world.restart(&followers, Stop::PowerLoss, &[])?;
+        world.network.remove_filter();
+        world.await_service(followers[0])?;
+        require!(world.history.is_committed(acknowledged), Durability, "it was given up");
+        Ok(())
+    });
+}

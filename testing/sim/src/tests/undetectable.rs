@@ -239,35 +239,8 @@ fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
     (0..12).try_for_each(run).unwrap();
 }
 
-/// The two see the same if the adopted machine has only been up for a shorter time.
-#[test]
-#[should_panic(expected = "loses the committed entries")]
-fn a_restore_after_an_adoption_loses_no_write_beside_a_member_that_it_has_never_met() {
-    let run = |seed| -> Checked {
-        let [mut world, mut images] =
-            [(); 2].map(|()| World::new(Plan { seed, ..Plan::plain(Strict, 3) }));
-        let settle = |world: &mut World| {
-            world.clients.stop();
-            world.until("the cluster is created", |it| it.cluster().has_caught_up(Index(2)))?;
-            let all @ [_, restored, away] = world.come_to_rest::<3>()?;
-            world.isolate(&[away]);
-            world.restart(&[restored], Stop::PowerLoss, &[])?;
-            adopt(world, restored)?;
-            world.run_for(2 * A_WHILE)?;
-            Checked::Ok(all)
-        };
-        let [holder, restored, _] = settle(&mut world)?;
-        settle(&mut images)?;
-        world.write(holder, 3)?;
-        world.switch_off(&[holder])?;
-        world.restore(restored, &mut images)?;
-        world.isolate_only(&[]);
-        world.run_for(3 * A_WHILE)
-    };
-    (0..12).try_for_each(run).unwrap();
-}
-
-/// All see the same if the leader was only paused, and the second write was its first.
+/// All see the same if the leader was only paused, and the second write was its first. The followers may then have
+/// acknowledged that one, as in `a_relaxed_leader_keeps_a_write_that_only_its_followers_knew_to_be_committed`.
 #[test]
 #[should_panic(expected = "have committed")]
 fn a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_took() {

@@ -3,6 +3,7 @@
 use tidemark_log::{Index, Mode, Position};
 use tidemark_mutant::mutant;
 
+use super::stand_in;
 use super::tally::{Ballot, Outcome, judge};
 use crate::ids::Name;
 use crate::node::context::Context;
@@ -18,8 +19,8 @@ pub(crate) struct Forecast {
     silent: Vec<Name>,
     /// The seats that have another disk now.
     gone: Vec<Name>,
-    /// One of those, if it may only have been moved, and has what a relaxed cluster would give up.
-    longer_copy: Option<Name>,
+    /// The wait for one of those, if it has what a relaxed cluster would give up.
+    longer_disk: Option<Waiting>,
 }
 
 impl Forecast {
@@ -74,23 +75,19 @@ impl Forecast {
                 ballots.push(Ballot::Gone);
             }
         }
-        let mut longer_copy = None;
+        let mut longer_disk = None;
         for (voter, ballot) in cx.membership().voters().zip(&mut ballots) {
-            let holds_more = if voter.name == cx.config.name {
-                cx.identity.adoptable_as() == Some(voter.disk) && own_last > longest
-            } else {
-                cx.occupant(&voter.name).is_some_and(|it| it.is_longer_copy_of(voter.disk, longest))
-            };
-            if holds_more && cx.mode() == Mode::Relaxed {
+            let holds_more = stand_in::holds_more(cx, voter, longest);
+            if holds_more.is_some() && cx.mode() == Mode::Relaxed {
                 *ballot = Ballot::Missing;
-                longer_copy = Some(voter.name.clone());
+                longer_disk = holds_more;
             }
         }
-        Self { ballots, longest, silent, gone, longer_copy }
+        Self { ballots, longest, silent, gone, longer_disk }
     }
 
     pub fn why_no_leader(self, cx: &Context) -> Waiting {
-        let Self { ballots, longest, silent, gone, longer_copy } = self;
+        let Self { ballots, longest, silent, gone, longer_disk } = self;
         let majority = cx.membership().majority();
         let disks_left = ballots.len() - gone.len();
         let wins =
@@ -109,8 +106,8 @@ impl Forecast {
             Waiting::DisksGone { gone }
         } else if disks_left - silent.len() < majority {
             Waiting::NoMajority { silent }
-        } else if let Some(name) = longer_copy.filter(|_| silent.is_empty()) {
-            Waiting::LongerCopy(name)
+        } else if let Some(waiting) = longer_disk.filter(|_| silent.is_empty()) {
+            waiting
         } else if silent.is_empty() {
             Waiting::PossibleLoss
         } else {

@@ -14,6 +14,7 @@
 
 mod first_round;
 mod forecast;
+mod stand_in;
 mod tally;
 
 use std::collections::BTreeMap;
@@ -505,11 +506,10 @@ fn has_heard_since_restart(cx: &Context, voter: &Member) -> bool {
 ///
 /// A holds the only copy of entry 10 that survived a power cut, and is slow to boot. If its silence
 /// counted as a lost disk, the others would elect a leader without that entry. The same goes if
-/// A's directory has been moved, and so answers under a new id.
+/// that other disk [holds more](stand_in::holds_more).
 fn is_gone(cx: &Context, voter: &Member) -> bool {
     mutant!(SilenceIsGone => return cx.status_of(voter).is_none());
-    let holds_more = |status: &PeerStatus| status.is_longer_copy_of(voter.disk, cx.last());
-    cx.peers.is_gone(voter, cx.now) && !cx.occupant(&voter.name).is_some_and(holds_more)
+    cx.peers.is_gone(voter, cx.now) && stand_in::holds_more(cx, voter, cx.last()).is_none()
 }
 
 #[cfg(test)]

@@ -12,6 +12,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnoreThirdVoter => reboots::two_voters_wait_for_the_third_that_they_have_promoted,
         Mutant::ConfirmWithoutThird => old_disks::a_deposed_leader_of_two_commits_nothing_without_the_third_that_they_have_promoted,
         Mutant::LongerCopyIsGone => reboots::a_relaxed_cluster_gives_up_no_write_that_a_moved_directory_holds,
+        Mutant::LongerStateIsGone => reboots::a_relaxed_cluster_gives_up_no_write_whose_holder_has_lost_only_its_log,
+        Mutant::VouchCoversLateMembers => restores::a_restore_after_an_adoption_loses_no_write_beside_a_member_that_it_has_never_met,
         Mutant::ConfirmByUnsavedWitness => reboots::a_voter_whose_log_hangs_helps_to_confirm_nobody,
         Mutant::KeepOutlivedOpen => reboots::a_late_message_from_before_a_rollback_strands_no_member,
         Mutant::BelieveAgeOfAnyCopy => reboots::a_late_message_from_before_a_rollback_shows_a_rebooted_node_no_lost_time,
