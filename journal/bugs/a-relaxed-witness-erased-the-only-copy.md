@@ -11,7 +11,7 @@ No format changes, since the identity and the directive had that field.
 
 **What remained.** Relaxed nodes did not record where each term ended. So they missed a rollback after which no term was opened twice. That record would have to be cut back at each loss, and a mistake there would wipe sound voters. It was not built.
 
-**Test.** `a_relaxed_witness_keeps_its_data_although_the_others_have_trimmed_their_logs`, with the mutant `NoOpeningsIfRelaxed`. The model of rollbacks has no trimmed logs, so the rule is not in it.
+**Test.** `a_relaxed_witness_keeps_its_data_although_the_others_have_trimmed_their_logs`, with the mutant `NoOpeningsIfRelaxed`. The model of witnesses has this rule and the two below, each with its mutant.
 
 **Cost.** A relaxed node's identity and directives grow by one hash for each of up to 1,024 terms, as a strict node's do.
 

@@ -4,7 +4,9 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use tidemark_model::{Search, copies, disks, machines, recovery, restores, skips, upgrades};
+use tidemark_model::{
+    Search, copies, disks, machines, recovery, restores, skips, upgrades, witnesses,
+};
 
 fn main() -> ExitCode {
     let mut run = Run { filter: std::env::args().nth(1).unwrap_or_default(), has_failed: false };
@@ -27,6 +29,7 @@ fn main() -> ExitCode {
     for scenario in [upgrades::Scenario::QUICK, upgrades::Scenario::LONG] {
         run.expect_safe(&format!("upgrades: {scenario:?}"), || upgrades::search(scenario, None));
     }
+    run.expect_safe("witnesses", || witnesses::search(None));
     if run.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }
 
