@@ -18,6 +18,8 @@
 
 Such a disk also answers under a new id, and counted as gone although its state had the writes: `relaxed-holder-loses-its-log`. An election in doubt now awaits any disk in a voter's seat that is longer and is no member. It cannot be adopted, so the status says to recover from it or to empty it.
 
+The first fix stopped waiting once that disk had become a seed. Nodes that were started too early in the recovery then went on without its writes, so a seed of the same cluster is awaited too.
+
 A learner in that seat is not awaited, as a first trial had it. A power cut would then need an operator whenever a new disk was catching up.
 
 The model of disks and the simulator's `a_relaxed_cluster_gives_up_no_write_whose_holder_has_lost_only_its_log` catch the mutant `LongerStateIsGone`.

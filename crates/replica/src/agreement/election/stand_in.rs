@@ -11,6 +11,7 @@ use crate::serving::waiting::Waiting;
 ///
 /// A, B and C commit entry 10, and A and B lose it in a power cut. C's directory has been moved, or C has lost its log
 /// and kept its state, so it answers under a new id. If its disk counted as gone, the others would sell that slot again.
+/// The same goes once the operator has made it a seed.
 ///
 /// A learner is not awaited. Otherwise a power cut would need an operator whenever a new disk was catching up.
 pub(super) fn holds_more(cx: &Context, voter: &Member, last: Position) -> Option<Waiting> {
@@ -30,5 +31,41 @@ pub(super) fn holds_more(cx: &Context, voter: &Member, last: Position) -> Option
     mutant!(LongerStateIsGone => return None);
     let is_unseated =
         membership.shares_history_with(cx.membership()) && membership.member(disk).is_none();
-    is_unseated.then(|| Waiting::LongerState(voter.name.clone()))
+    let seed = cx.occupant(&voter.name).and_then(|it| it.bootstrap.as_ref()?.seed.as_ref());
+    let is_our_seed = seed.is_some_and(|it| Some(it.cluster_id) == cx.membership().cluster_id());
+    (is_unseated || is_our_seed).then(|| Waiting::LongerState(voter.name.clone()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_log::Mode;
+
+    use super::*;
+    use crate::protocol::status::{BootstrapOffer, PeerStatus};
+    use crate::saved::membership::Membership;
+    use crate::saved::seed::Seed;
+    use crate::testing::{at, context, disk, hear};
+
+    fn is_awaited(alter: fn(&mut PeerStatus)) -> bool {
+        let mut cx = context(Mode::Relaxed, 3);
+        hear(&mut cx, 1, |status| {
+            status.stamp.disk = disk(9);
+            status.last = at(1, 11);
+            alter(status);
+        });
+        holds_more(&cx, &cx.membership().members[1], cx.last()).is_some()
+    }
+
+    #[test]
+    fn a_longer_disk_of_this_cluster_is_awaited_even_as_a_seed_but_not_as_a_member() {
+        assert!(is_awaited(|_| {}));
+        assert!(!is_awaited(|it| it.last = at(1, 10)));
+        assert!(!is_awaited(|it| it.membership.members[1].disk = disk(9)));
+        assert!(!is_awaited(|it| it.membership = Membership::default()));
+        assert!(is_awaited(|it| {
+            let seed = Seed::of_state(&std::mem::take(&mut it.membership), it.last);
+            let (names, claims) = Default::default();
+            it.bootstrap = Some(BootstrapOffer { names, has_listened: true, claims, seed });
+        }));
+    }
 }
