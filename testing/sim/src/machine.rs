@@ -27,6 +27,7 @@ pub fn number_of(name: &str) -> usize {
     usize::from(name.as_bytes()[1] - b'0')
 }
 
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub struct Machine {
     pub name: Name,
     /// The peer address that its next process gives as its own. Messages find it by its name all the same.
