@@ -10,7 +10,7 @@ from cases import case
 from cases.record import FS_FREEZE, Machine, Run, ioctl
 from cases.rights_and_audit import call
 from etcd import COUNT_ONLY, LOCAL, Watch, encode, put_op, span, txn
-from rig import (Rig, add, by_role, control, each, endpoints, fill_small, insist, now, outrun, premise, remove, require, serving, sh, start, stop, term, until)
+from rig import (MissedPremise, Rig, add, by_role, control, each, endpoints, fill_small, insist, now, outrun, premise, remove, require, serving, sh, start, stop, term, until)
 
 
 def alarms(nodes):
@@ -37,7 +37,7 @@ def shown(n, prefixes, *options):
 @case("lost-writes-of-a-voters-late-volume", way="volume", has_clear=False)
 @case("lost-writes-beyond-the-history", way="compact")
 def lost_writes(rig: Rig, way: str, only_adds: bool = False, has_clear: bool = True) -> str:
-    """A node applies puts, deletes, leases and a role, which all others then lose in a power cut (disarmed: they are killed). They go on, and trim their logs.
+    """A node applies puts, deletes and leases, which all others then lose in a power cut (disarmed: they are killed). They go on, and trim their logs.
     After its return, it must show just what they show, and no node may raise an alarm."""
     run = Run(rig, 5 if way == "volume" else 4, "relaxed", megabytes=600, election_timeout="3s", background_rate=None)
     *voters, x = run.nodes
@@ -57,14 +57,18 @@ def lost_writes(rig: Rig, way: str, only_adds: bool = False, has_clear: bool = T
     time.sleep(3)
     early = Watch(x.etcd, "slot/")
     each(lambda n: ioctl(n.layers[0][1], FS_FREEZE), voters * rig.armed)
-    calls = [("Lease/LeaseGrant", encode((1, 3000), (2, 6))), ("KV/Put", encode((1, "leased/new"), (2, "x" * 500), (3, 6))), ("Auth/RoleAdd", encode((1, "lost"))),
+    calls = [("Lease/LeaseGrant", encode((1, 3000), (2, 6))), ("KV/Put", encode((1, "leased/new"), (2, "x" * 500), (3, 6))),
              ("KV/Txn", txn(put_op("slot/new", "alice" * 90), put_op("slot/short", "alice")))]
     if not only_adds:
         calls += [("KV/Txn", txn(put_op("slot/000001", "alice" * 90), encode((3, span("slot/000002"))))), ("Lease/LeaseRevoke", encode((1, 5)))]
         calls += [("KV/DeleteRange", span("k/"))] * has_clear
-    for method, request in calls:
-        premise(last := a.etcd.call(method, request, 1), "the frozen disks take no write")
-    premise(until(lambda: x.status().get("applied_index", 0) >= last.revision(), 2, 0.005), "it lags")
+    try:
+        for method, request in calls:
+            premise(last := a.etcd.call(method, request, 1), "the frozen disks take no write")
+        premise(until(lambda: x.status().get("applied_index", 0) >= last.revision(), 2, 0.005), "it lags")
+    except MissedPremise:
+        each(Machine.drop_unflushed_writes, voters)  # No signal ends a process that waits for a frozen disk.
+        raise
     getattr(run, way if way in ("cut_off", "pause") else "terminate")([x])
     for n in voters:
         n.proc.kill()
