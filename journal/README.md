@@ -207,6 +207,7 @@ the next number.
 | 360 | [A checkpoint must descend from the state](decisions/360-a-checkpoint-must-descend-from-the-state.md) | Landmarks and rows show a fork that every log has trimmed. |
 | 361 | [A successor proves itself by a secret](decisions/361-a-successor-proves-itself-by-a-secret.md) | Old nodes halt although it has another authority. |
 | 362 | [An empty disk wants a name](decisions/362-an-empty-disk-wants-a-name.md) | It takes a shared certificate only under the name in it. |
+| 363 | [Round samples](decisions/363-round-samples.md) | A few hashes would show a short fork after any absence. The patch is not in yet. |
 
 ## Run logs
 
@@ -295,4 +296,5 @@ These record measurements and test runs in the order in which they were made, th
 | [What checks each promise](runs/what-checks-each-promise.md) | The test for each promise, and the gaps. |
 | [The model's searches](runs/model-searches.md) | The states that each visited, and the rules that no model covers. |
 | [The log's figures, run by run](runs/the-logs-figures.md) | Every run behind the medians in the manual. |
+| [An attack on fetched states and the challenge](runs/attack-on-evidence.md) | No false alarm, and no leak of the secret. One fork that was called undetectable is an open bug again. |
 | [An attack on the changed write path](runs/attack-on-the-write-path.md) | Oddly encoded requests against an older build and etcd, old data, and clients that wait for each answer. |

@@ -30,5 +30,5 @@ That costs one earlier save in each term. A term that version 0.1 has only in it
 
 `relaxed-leader-returns-to-a-rolled-back-majority` showed what had remained. A node now compares its state with the one that it has fetched: see [decision 360](../decisions/360-a-checkpoint-must-descend-from-the-state.md).
 
-**Tests.** `a_relaxed_witness_keeps_its_data_although_no_term_was_repeated`, with the mutants `IgnoreLandmarks` and `ForgetCommitBeforeGap`. `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed`, with `IgnoreContradictedRows`.
+**Tests.** `a_relaxed_witness_keeps_its_data_although_no_term_was_repeated`, with the mutants `IgnoreLandmarks` and `ForgetCommitBeforeGap`. `a_witness_notices_a_trimmed_fork_by_the_rows_that_it_has_left`, with `IgnoreContradictedRows`.
 On real processes, `relaxed_witnesses_that_are_behind_the_leaders_log_set_their_data_aside`.

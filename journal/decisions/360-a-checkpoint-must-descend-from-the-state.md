@@ -31,11 +31,10 @@ This costs a scan of both states, and only when a node with sound rows has copie
 
 The leader and a majority are restored with their memory, and go on in the same term. No milestone that is still kept lies among the lost entries, and the rows of both sides' entries there are overwritten or deleted.
 
-Take a run in which the absent node's entries did commit, and the same later writes replaced their rows. The members' states differ from those of the first run only in running hashes at later indexes.
-The node could check those only by applying the entries in between, which no log has. So it must take the checkpoint in both.
-Telling them apart needs something kept for every entry, since the node may have stopped at any. `a_witness_notices_a_short_fork_within_its_term_whose_rows_were_all_overwritten` is expected to fail.
+We first took that for undetectable, since the node may have stopped at any entry. [It is not](363-round-samples.md), and `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed` is expected to fail.
 
 By choice, a fork is also missed if its only trace is values that differ in one bit, or if the node's state is damaged as well and the terms agree. Until `upgrade finish`, only the rows are compared.
+A node that is killed during its fetch compares only its last snapshot and the term of its last commit.
 Bad memory can still stop a node, if it changes a key or a running hash before a checksum covers that.
 
 A strict node has followed the live log by the time that it halts. Its state, and the log that it had emptied, keep the first sales.

@@ -19,4 +19,5 @@ On the wire the secret is one more former seat. With a field of its own, the las
 
 - Data from before cluster version 12 has no secret. Its successor has nothing that a stranger lacks, so the old nodes cannot tell the two apart. Falling back to the cluster's id would let any client with a member's address halt every cluster, for good.
 - The successor's node must have the dialled address as its own, up to spelling. One that is reached through a proxy under another name proves nothing.
+- A rehearsal that has a member's address in another network answers a relayed challenge. The manual forbids that address.
 - The secret never changes, so a removed member keeps it.

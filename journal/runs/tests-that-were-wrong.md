@@ -1030,3 +1030,13 @@ These were not wrong. A fix has replaced their expected result by a refusal.
 | `one-members-certificate-serves-for-another` | The first member now asks for `localhost`. The case tries three names, where it tried one. |
 | `proxied-watch-is-silent-after-a-day`, `-a-day-and-a-restart`, `-a-new-password`, `-a-revocation`, `proxied-watch-after-a-day-and-another-watch`, `young-proxied-watch-is-silent-after-a-revocation` | Deleted. Each began with a watch through the proxy while users were on, which is now refused. |
 | `proxied-watch-outlasts-its-right`, `distant-proxy-is-not-recognised`, `proxy-stops-probing`, the two tests `a_proxys_watch_*` of rights | They require that each such watch ends, also one from before `auth enable`, and shows no later sale. `proxied-watch-is-silent-after-a-slow-restart` begins its feed before users are on. |
+
+## Tests of forks that a fetched state shows
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed` | It passed with a workload that leaves rows of the fork, and no longer required an untouched log. | **Weaker, and undone.** It has its workload and requirement again, and is expected to fail. The easier test is `a_witness_notices_a_trimmed_fork_by_the_rows_that_it_has_left`. |
+| `a_witness_halts_although_the_others_have_repeated_its_term` | It also requires an untouched log. | Stricter. |
+| `witness_of_writes_returns`, and every fifth random seed | They run without landmarks. | As strict: that is how they ran before. |
+| The store's tests of transfers | Each requires that no fork is found, but for four with real forks. | Stricter. |
+| `lost-writes-*` | They lost a new role in a power cut. A relaxed cluster now syncs that first, so the set-up hung on its frozen disks. They lose no role now. | The rest is unchanged. Nobody else has read this. |

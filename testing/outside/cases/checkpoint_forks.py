@@ -37,7 +37,10 @@ def fork_within_a_term(rig: Rig, sig: int) -> tuple[list[Node], dict[str, bytes]
     slots again and trimmed their logs. No process can be restored with its memory here. So they open one term twice, and the
     witness is made to forget how the first opening differed."""
     *others, witness = nodes = by_role(rig.cluster(3))
-    stop(nodes)
+    insist(witness.etcd.put, "earlier", "x")
+    serving(nodes)
+    witness.stop(signal.SIGTERM)  # It now has tables, which a fetch can update.
+    stop(others)
     for n in others:
         sh("cp", "-a", n.dir, n.disk / "before")
     serving(start(others))
@@ -151,7 +154,7 @@ def copied_tables(rig: Rig, durability: str) -> str:
 
 @case("secret-is-never-shown")
 def secret_is_never_shown(rig: Rig) -> str:
-    """No log, page, listing, machine's record or offline tool shows the cluster's secret, before or after a restore."""
+    """No log, page, listing or offline tool shows the cluster's secret, before or after a restore."""
     nodes = rig.cluster(3, tls=True, log_level="trace")
     sell(nodes[0])
     found = re.search(rb'"secret":"(\w{32})"', (nodes[0].dir / "log/meta.a").read_bytes())

@@ -1,9 +1,6 @@
 //! What Tidemark cannot detect. Each test requires that it does, and is expected to fail.
 //!
 //! Its comment gives a correct run in which the nodes that act see exactly the same.
-//!
-//! One more such test is beside the code that it shares:
-//! `a_witness_notices_a_short_fork_within_its_term_whose_rows_were_all_overwritten`.
 
 use bytes::BytesMut;
 use tidemark_core::Operation;

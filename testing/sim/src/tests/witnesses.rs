@@ -170,30 +170,29 @@ pub fn a_witness_with_an_empty_log_notices_a_fork_within_its_term() {
     });
 }
 
-/// The witness follows the live log while it fetches, so only its state still has the first sales.
-fn keeps_its_state(world: &mut World, overwritten: u8) -> Checked {
-    let (witness, last) = fork_within_term(world, Some(overwritten))?;
-    world.run_for(2 * A_WHILE)?;
-    let stored = world.disks[witness].snapshot.position();
-    require!(stored == last, Durability, "the witness has taken the others' state");
-    let has_halted = world.node(witness).identity().halt.is_some();
-    require!(has_halted, Durability, "the witness has the only copies, and tells nobody");
-    Ok(())
-}
-
 /// No member still has a hash at the witness's last position, but some of the second sales are still in the rows.
+/// The witness follows the live log while it fetches, so only its state still has the first sales.
 #[test]
-pub fn a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed() {
+pub fn a_witness_notices_a_trimmed_fork_by_the_rows_that_it_has_left() {
     catches(Mutant::IgnoreContradictedRows, Promise::Durability, &trimming(), |world| {
-        keeps_its_state(world, 1)
+        let (witness, last) = fork_within_term(world, Some(1))?;
+        world.run_for(2 * A_WHILE)?;
+        let stored = world.disks[witness].snapshot.position();
+        require!(stored == last, Durability, "the witness has taken the others' state");
+        let has_halted = world.node(witness).identity().halt.is_some();
+        require!(has_halted, Durability, "the witness has the only copies, and tells nobody");
+        Ok(())
     });
 }
 
-/// The fork is between two milestones, and has left no row. The witness sees what it would if it had only been away.
+/// A known issue. The fork is between two milestones, and has left no row.
 #[test]
-#[should_panic(expected = "the witness has taken the others' state")]
-fn a_witness_notices_a_short_fork_within_its_term_whose_rows_were_all_overwritten() {
-    heals(&trimming(), |world| keeps_its_state(world, world.plan.keys));
+#[should_panic(expected = "the witness has taken the others' entries")]
+fn a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed() {
+    heals(&trimming(), |world| {
+        let (witness, last) = fork_within_term(world, Some(world.plan.keys))?;
+        require_halted_at(world, witness, last)
+    });
 }
 
 /// No append arrives, as when each is dropped for a fork that lies after the witness's last commit.
