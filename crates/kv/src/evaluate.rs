@@ -5,6 +5,7 @@
 //! written nothing.
 
 pub(crate) mod own_effects;
+mod pages;
 pub(crate) mod past;
 
 use bumpalo::Bump;
@@ -98,6 +99,9 @@ pub(crate) fn evaluate_surveyed<'r>(
     };
     let answer = match &request.body {
         Body::Op(Op::Txn(txn)) => evaluation.txn(txn)?,
+        Body::Op(Op::Range(range)) if range.options.limit > 0 => {
+            Answer::Range(evaluation.counted_page(range)?)
+        }
         Body::Op(op) => evaluation.run(op, &mut [].iter())?,
         Body::Page(range) => Answer::Range(evaluation.range(range, Count::Skip)?),
         Body::Command(command) => evaluation.command(command, context)?,

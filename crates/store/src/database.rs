@@ -8,6 +8,7 @@ pub(crate) mod page;
 pub(crate) mod recheck;
 pub(crate) mod reconciliation;
 pub(crate) mod renumbering;
+mod scanned_counts;
 pub(crate) mod stats;
 pub(crate) mod trail;
 pub(crate) mod view;
@@ -38,6 +39,7 @@ use crate::database::differences::Differences;
 use crate::database::history::{Found, Retention};
 use crate::database::recheck::Recheck;
 use crate::database::reconciliation::Reconciliation;
+use crate::database::scanned_counts::ScannedCounts;
 use crate::database::trail::Trail;
 use crate::error::{At, StoreError};
 use crate::files::checksum::{FileInfo, crc32c};
@@ -130,6 +132,7 @@ impl DatabaseFactory {
             source,
             retention: retention.into(),
             reconciliation: Reconciliation::default(),
+            scanned_counts: ScannedCounts::default(),
             expiry,
             wants_sweep: false.into(),
             sweep_at: applied.0.into(),
@@ -252,6 +255,7 @@ pub(crate) struct Database {
     pub trail: Mutex<Trail>,
     pub recheck: Recheck,
     pub reconciliation: Reconciliation,
+    scanned_counts: ScannedCounts,
     pub differences: Arc<Differences>,
     /// The holes that were swept up to this entry have been compacted.
     holes_compacted_through: AtomicU64,

@@ -47,9 +47,18 @@ pub(crate) trait PastRanges {
         budget: &mut ByteBudget,
         meter: &Meter<'_>,
     ) -> Result<RangeResponse, Refusal>;
+
+    /// The history of a state that has applied just the entries up to `at`.
+    fn history_through(&self, _at: Index) -> Option<&dyn History> {
+        None
+    }
 }
 
 impl<V: View> PastRanges for V {
+    fn history_through(&self, at: Index) -> Option<&dyn History> {
+        self.history().filter(|_| self.applied().index == at)
+    }
+
     fn past_range(
         &self,
         request: &Range<&[u8]>,

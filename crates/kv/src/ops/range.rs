@@ -16,7 +16,7 @@ pub const NOT_COUNTED: i64 = -1;
 
 /// A scan counts this many rows beyond its page one by one, and then [asks for the count](Keys::count). That costs
 /// about as much again.
-const ROWS_COUNTED_MAX: usize = 2048;
+pub(crate) const ROWS_COUNTED_MAX: usize = 2048;
 
 /// Whether a scan goes on after its page is full, only to count the keys.
 #[derive(Clone, Copy, PartialEq, Eq)]

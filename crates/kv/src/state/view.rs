@@ -64,6 +64,15 @@ pub trait History {
         Ok(None)
     }
 
+    /// Is told how many keys clients could see in `span` at the entry `at`.
+    fn note_count(&self, _: Span<'_>, _at: Index, _count: u64) {}
+
+    /// The start and the count of a span that was [noted](Self::note_count) at `at`, ends with `span`, and begins no later.
+    /// None is kept while [`Self::count_at`] can tell.
+    fn scanned_count(&self, _: Span<'_>, _at: Index) -> Option<(Bytes, u64)> {
+        None
+    }
+
     /// The [long](is_long) values of these rows. Each must have been current at the floor or later.
     fn long_values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal>;
 }

@@ -383,6 +383,18 @@ impl History for StoreView {
             .count((span, at), holes, meter, &|error| self.database().rocks.fail_read(error).into())
     }
 
+    fn note_count(&self, span: Span<'_>, at: Index, count: u64) {
+        if !self.0.counted.has_all_counts(at) {
+            self.database().scanned_counts.note(span, at, count);
+        }
+    }
+
+    /// A scan would be refused at a row that has since been found to differ.
+    fn scanned_count(&self, span: Span<'_>, at: Index) -> Option<(Bytes, u64)> {
+        let nearest = self.database().scanned_counts.nearest(span, at);
+        nearest.filter(|_| self.first_difference(Table::Keys, span).is_none())
+    }
+
     fn long_values(&self, rows: &[(&[u8], Meta)]) -> Result<Vec<Bytes>, Refusal> {
         // A blob is found by its id, even if its key now has another.
         self.values(rows)

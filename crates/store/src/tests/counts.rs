@@ -101,6 +101,36 @@ pub(super) fn counts_are_exact_whatever_happens(seed: u64) {
     assert_eq!(check_counts(&model, &store.view(), model.state.applied().index, &mut rng), 6);
 }
 
+/// Other nodes answer some of the pages, and the keys change meanwhile.
+#[test]
+fn a_list_in_pages_scans_once_while_no_counts_are_kept() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let (mut model, store) = (Serial::default(), open(dir.path()));
+    store.view().database().note_cluster_version(tidemark_formats::ClusterVersion::SECOND);
+    for number in 0..30_000 {
+        model.run(&put(format!("{number:05}"), "")).unwrap();
+    }
+    for end in ["\0", "25", "\0"] {
+        catch_up(&store, &model);
+        let (mut first, mut at) = (0, 0);
+        while first < 30_000 {
+            let (key, range_end) = (format!("{first:05}").into(), end.into());
+            let page = RangeRequest { key, range_end, limit: 200, revision: at, ..everything() };
+            let page = Request::Range(page);
+            let cost =
+                if at == 0 { Cost::UNLIMITED } else { Cost { rows: 8000, ..Cost::UNLIMITED } };
+            let answer = read_within(&store.view(), &page, Context::default(), &Meter::new(cost));
+            assert!(answer == read(&model.state, &page), "from {first}: {:?}", answer.err());
+            if at == 0 {
+                at = revision(model.state.applied().index);
+            }
+            first += 200 * rng.usize(..5);
+            change_keys(&mut model, &mut rng, 3);
+            catch_up(&store, &model);
+        }
+    }
+}
+
 #[test]
 fn a_page_of_many_keys_is_cheap_now_in_the_past_after_a_start_and_under_recent_rows() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::default());

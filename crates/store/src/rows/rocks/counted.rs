@@ -23,6 +23,11 @@ impl CountedView {
             || self.counts.as_ref().map(Arc::as_ptr) != other.counts.as_ref().map(Arc::as_ptr)
     }
 
+    /// Whether every span can be counted at that entry.
+    pub fn has_all_counts(&self, at: Index) -> bool {
+        self.counts.as_ref().is_some_and(|it| it.are_whole(at))
+    }
+
     /// See [`counts::count`].
     pub fn count(
         &self,

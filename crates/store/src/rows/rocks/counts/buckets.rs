@@ -77,6 +77,11 @@ impl Counts {
         decode_progress(&self.progress).map_or(Index(0), |it| it.position.index)
     }
 
+    /// Whether every bucket has been counted, and the lists reach back to that entry.
+    pub fn are_whole(&self, at: Index) -> bool {
+        at >= self.listed_after && self.buckets.iter().all(|it| it.count.is_some())
+    }
+
     /// The place of the bucket that `key` belongs to.
     pub(super) fn place_of(&self, key: &[u8]) -> usize {
         self.buckets.partition_point(|bucket| *bucket.first <= *key) - 1
