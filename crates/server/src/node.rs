@@ -97,7 +97,7 @@ impl Node {
         let sources = StatusSources {
             store: store.clone(),
             catch_up: catch_up.clone(),
-            set_aside: SetAside::watch(config, background),
+            set_aside: SetAside::watch([config.log_dir(), config.state_dir()], background),
             space: space.clone(),
         };
         let reporter = StatusReporter::new(config, sources, status.clone(), metrics.clone());

@@ -221,7 +221,8 @@ impl StatusReporter {
     /// Adds what the comparison of the members' rows has found, and what an upgrade still waits for.
     fn describe_comparison(&self, replica: &Replica, status: &mut Status) {
         let (store, identity) = (&self.sources.store, replica.identity());
-        let (members, passes) = (&identity.membership.members, self.sources.catch_up.passes.lock());
+        let (members, passes) =
+            (&identity.membership.members, self.sources.catch_up.transfer.passes.lock());
         status.differing_rows = store.differing_rows();
         status.warnings.extend(comparison::alarm(store));
         for member in members {

@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use crate::blocking;
 use crate::config::Config;
 
-/// How soon a node notices that an operator has deleted what it set aside.
+/// How soon the count follows what is set aside, or what an operator deletes.
 const RECOUNT_PERIOD: Duration = Duration::from_secs(30);
 
 /// The latest count of what is set aside. Reading it never waits for the disk.
@@ -36,17 +36,15 @@ pub(crate) struct Inventory {
 }
 
 impl SetAside {
-    /// Counts now, and again in the background until nothing is left. A node sets data aside only
-    /// while it starts, so nothing is added later.
-    pub fn watch(config: &Config, background: &Handle) -> Self {
-        let parents = [config.log_dir(), config.state_dir()];
+    /// Counts now, and again in the background. A transfer may set a state aside at any time.
+    pub fn watch(parents: [PathBuf; 2], background: &Handle) -> Self {
         let inventory = Inventory::count(&parents);
         for warning in inventory.warning().into_iter().chain(inventory.cut_off_warning(false)) {
             tracing::warn!("{warning}");
         }
         let (sender, receiver) = watch::channel(Arc::new(inventory));
         background.spawn(async move {
-            while !sender.borrow().is_empty() {
+            while !sender.is_closed() {
                 tokio::time::sleep(RECOUNT_PERIOD).await;
                 let parents = parents.clone();
                 let count = blocking::run(move || Inventory::count(&parents));
@@ -86,10 +84,6 @@ impl Inventory {
             (bytes > 0).then_some((path, bytes))
         });
         Self { directories, bytes, cut_off }
-    }
-
-    fn is_empty(&self) -> bool {
-        self.directories.is_empty() && self.cut_off.is_none()
     }
 
     pub fn bytes(&self) -> u64 {
@@ -158,12 +152,22 @@ mod tests {
         assert_eq!(inventory.directories, ["log/aside", "log/aside.2", "state/aside"].map(at));
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_state_that_is_set_aside_after_the_start_is_reported() {
+        let dir = tempfile::tempdir().unwrap();
+        let parents = ["log", "state"].map(|name| dir.path().join(name));
+        let mut set_aside = SetAside::watch(parents, &Handle::current());
+        tokio::time::sleep(2 * RECOUNT_PERIOD).await;
+        fs::create_dir_all(dir.path().join("state/aside")).unwrap();
+        set_aside.0.wait_for(|it| it.warning().is_some()).await.unwrap();
+    }
+
     #[test]
     fn what_a_repair_cut_off_is_counted_and_may_be_deleted_only_once_nothing_is_missing() {
         let dir = tempfile::tempdir().unwrap();
         let (parents, cut_off) = ([dir.path().to_owned()], dir.path().join("cut-off"));
         fs::create_dir(&cut_off).unwrap();
-        assert!(Inventory::count(&parents).is_empty());
+        assert_eq!(Inventory::count(&parents).cut_off_warning(true), None);
 
         fs::write(cut_off.join("1"), [0; 100]).unwrap();
         let inventory = Inventory::count(&parents);

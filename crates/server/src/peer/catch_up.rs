@@ -17,7 +17,7 @@ use crate::config::Config;
 use crate::lost_tail::Outline;
 use crate::mailbox::Mailbox;
 use crate::peer::Handshake;
-use crate::peer::comparison::{Comparison, PASSES_FILE, Passes};
+use crate::peer::comparison::{Comparison, PASSES_FILE};
 use crate::peer::read_threads::ReadThreads;
 use crate::peer::state_server::StateServer;
 use crate::peer::tail;
@@ -64,7 +64,6 @@ pub(crate) struct CatchUp {
     pub scheduler: Scheduler,
     pub transfer: Arc<Transfer>,
     pub state_server: StateServer,
-    pub passes: Arc<parking_lot::Mutex<Passes>>,
     read_threads: Arc<ReadThreads>,
 }
 
@@ -99,13 +98,11 @@ impl CatchUp {
             store: store.clone(),
             scheduler: scheduler.clone(),
             scrub: config.for_scrub(),
-            passes: Arc::default(),
+            passes: transfer.passes.clone(),
             passes_file: config.state_dir().join(PASSES_FILE),
         });
-        let passes = comparison.passes.clone();
         runtime.spawn(comparison.run());
         Self {
-            passes,
             runtime: runtime.clone(),
             events,
             handshake: handshake.clone(),

@@ -71,6 +71,17 @@ impl Passes {
         self.members.get(&member.0).filter(|_| state == self.state)?.ended_at
     }
 
+    /// How many members' first passes have ended.
+    fn ended_count(&self) -> usize {
+        self.members.values().filter(|it| it.ended_at.is_some()).count()
+    }
+
+    /// Whether that `state` has been compared with `donor`'s, and with enough of the other `members`' for a majority.
+    pub fn have_ended(&self, state: u64, donor: DiskId, members: &[DiskId]) -> bool {
+        let has_ended = |member: &DiskId| self.ended_at(state, *member).is_some();
+        has_ended(&donor) && 2 * members.iter().filter(|it| has_ended(it)).count() >= members.len()
+    }
+
     /// In plain words: how far that `state` has been compared with those of these members whose first pass has not ended.
     pub fn describe_first<'a>(
         &self,
@@ -114,7 +125,7 @@ impl Comparison {
         self.finish_backfill().await;
         self.passes.lock().awaits_backfill = false;
         let (mut tasks, mut saved_at) = (HashMap::new(), Instant::now());
-        let mut is_alarmed = false;
+        let (mut is_alarmed, mut saved_ends) = (false, 0);
         loop {
             sleep(self.hastened(POLL)).await;
             let alarm = alarm(&self.store);
@@ -138,7 +149,7 @@ impl Comparison {
             };
             tasks.retain(|member, _| members.contains(member));
             self.passes.lock().members.retain(|disk, _| members.iter().any(|it| it.0.0 == *disk));
-            let has_just_ended = self.reconcile(state, members.iter().map(|it| it.0));
+            self.reconcile(state, members.iter().map(|it| it.0));
             for member in members {
                 // A task ends when its set is dropped.
                 tasks.entry(member.clone()).or_insert_with(|| {
@@ -149,7 +160,10 @@ impl Comparison {
                     tasks
                 });
             }
-            if has_just_ended || saved_at.elapsed() >= SAVING_INTERVAL {
+            let ended = self.passes.lock().ended_count();
+            if std::mem::replace(&mut saved_ends, ended) < ended
+                || saved_at.elapsed() >= SAVING_INTERVAL
+            {
                 let (path, mut passes) = (self.passes_file.clone(), self.passes.lock().clone());
                 passes.are_lasting &= self.store.differing_rows() == 0;
                 let _ =
@@ -174,8 +188,8 @@ impl Comparison {
         }
     }
 
-    /// Tells the store if its `state` has now been compared with those of all `members`. Returns whether that is news.
-    fn reconcile(&self, state: u64, mut members: impl Iterator<Item = DiskId>) -> bool {
+    /// Tells the store if its `state` has now been compared with those of all `members`.
+    fn reconcile(&self, state: u64, mut members: impl Iterator<Item = DiskId>) {
         // A pass lists what differs before it ends, so the list is looked at last.
         let has_just_ended = !self.store.is_reconciled()
             && members.all(|member| self.passes.lock().ended_at(state, member).is_some())
@@ -184,7 +198,6 @@ impl Comparison {
             self.store.note_reconciled(state);
             tracing::info!("this node has the same rows as every other member");
         }
-        has_just_ended
     }
 
     /// Whether the operator has just decided that this node's rows are to be served.
@@ -348,4 +361,20 @@ pub(crate) fn alarm(store: &Store) -> Option<String> {
              wrong. Follow \"The members' rows differ\" in the runbook"
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_donor_and_a_majority_speak_for_a_state() {
+        let ended = |disk| (disk, Pass { ended_at: Some(1), ..Pass::default() });
+        let passes = Passes { state: 7, members: [2, 3].map(ended).into(), ..Passes::default() };
+        let members = [2, 3, 4, 5, 6].map(DiskId);
+        assert!(passes.have_ended(7, DiskId(2), &members[..4]));
+        assert!(!passes.have_ended(7, DiskId(2), &members), "three of six are no majority");
+        assert!(!passes.have_ended(7, DiskId(4), &members[..4]), "another donor");
+        assert!(!passes.have_ended(8, DiskId(2), &members[..4]), "another state");
+    }
 }

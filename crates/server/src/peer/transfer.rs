@@ -18,6 +18,7 @@ use tidemark_store::{
 };
 use tokio::runtime::Handle;
 
+use super::comparison::Passes;
 use super::handshake::{Handshake, Purpose};
 use super::state_call::{Link, Patience, framed};
 use crate::blocking;
@@ -102,6 +103,8 @@ pub(crate) struct Transfer {
     /// The way to the leader. It is locked while [`Self::ask_what_is_missed`] awaits a reply.
     leader: Arc<tokio::sync::Mutex<Option<Link>>>,
     patience: Patience,
+    /// How far the state has been compared with the members'.
+    pub passes: Arc<Mutex<Passes>>,
 }
 
 impl Transfer {
@@ -123,6 +126,7 @@ impl Transfer {
             lacks_donor: false.into(),
             leader: Arc::default(),
             patience: Patience::new(),
+            passes: Arc::default(),
         });
         runtime.spawn(transfer.clone().clean());
         transfer
@@ -362,6 +366,13 @@ impl<E: Fn(Index) + Sync> Donors for Members<E> {
 
     fn may_have_lost(&self, index: Index) -> bool {
         self.losses.covering(index).is_some()
+    }
+
+    fn have_had_rows_of(&self, source: u64) -> bool {
+        let members: Vec<_> = self.transfer.partners().iter().map(|it| it.0).collect();
+        // A pass lists what differs before it ends, so the list is looked at last.
+        self.transfer.passes.lock().have_ended(source, self.links[0].disk, &members)
+            && self.transfer.store.differing_rows() == 0
     }
 
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {

@@ -66,6 +66,9 @@ impl Store {
     /// differing those that `staged` has wrongly dropped.
     ///
     /// Only C has a sale, which A and B have missed. C returns from A. If it just took A's state, nobody would have that sale.
+    ///
+    /// A state whose rows the donors [have had](Donors::have_had_rows_of) has no last copy, and is kept only if one is
+    /// wrongly dropped. Otherwise every return would leave another state on the disk for as long as one member is down.
     pub(super) fn keep_dropped_rows(
         &self,
         staged: &mut StagedCheckpoint,
@@ -76,7 +79,11 @@ impl Store {
         if !database.reconciliation.is_awaited() {
             return Ok(());
         }
+        let is_shared = donors.have_had_rows_of(database.source);
         let aside = if database.rocks.check().is_err() {
+            if is_shared {
+                return Ok(());
+            }
             // Damage must not hold up its own repair.
             let failed = |error: &_| tracing::warn!("cannot keep the failed state: {error}");
             let Ok(aside) = self.link_aside(database).inspect_err(failed) else { return Ok(()) };
@@ -85,7 +92,7 @@ impl Store {
             let fetched = open_rows(&staged.files, config, &self.factory.cache)?;
             let search = Search::new(&old, (&fetched, &staged.listing), donors, &config.scheduler);
             let findings = search.run()?;
-            if findings.accounts_for_all_rows() {
+            if findings.accounts_for_all_rows() || (is_shared && findings.dropped.is_empty()) {
                 return Ok(());
             }
             staged.dropped = findings.dropped;

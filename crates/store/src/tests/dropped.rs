@@ -22,12 +22,17 @@ struct Members {
     stores: [Store; 3],
     serial: Serial,
     lost: Option<Index>,
+    have_compared: bool,
     dirs: [TempDir; 3],
 }
 
 impl Donors for Members {
     fn may_have_lost(&self, index: Index) -> bool {
         self.lost == Some(index)
+    }
+
+    fn have_had_rows_of(&self, source: u64) -> bool {
+        self.have_compared && source == self.stores[0].source()
     }
 
     fn ask(&self, _: usize, request: &StateRequest) -> Result<StateReply, String> {
@@ -41,7 +46,7 @@ impl Members {
         let config = StoreConfig { history, ..StoreConfig::small() };
         let open = |dir: &TempDir| Store::open(dir.path(), config.clone(), Arc::new(|_| true));
         let stores = dirs.each_ref().map(|dir| open(dir).unwrap());
-        Self { stores, serial: Serial::default(), lost: None, dirs }
+        Self { stores, serial: Serial::default(), lost: None, have_compared: false, dirs }
     }
 
     fn filled(mut self) -> Self {
@@ -147,6 +152,18 @@ fn nothing_is_kept_of_a_reconciled_state_or_of_one_whose_rows_the_donors_history
         assert!(members.return_after_deletes().is_empty());
         assert!(members.kept_state().is_none());
     }
+}
+
+#[test]
+fn a_state_whose_rows_the_donors_have_had_is_kept_only_for_a_row_that_was_dropped_since() {
+    let mut members = Members { have_compared: true, ..Members::new(Duration::ZERO).filled() };
+    assert!(members.return_after_deletes().is_empty());
+    assert!(members.kept_state().is_none());
+
+    let mut members = Members { have_compared: true, ..Members::new(HISTORY).filled() };
+    lose(&members.stores[1], 3..4);
+    assert_eq!(members.return_after_deletes(), [3]);
+    members.assert_old_state_is_kept();
 }
 
 #[test]

@@ -49,6 +49,12 @@ pub trait Donors: Sync {
         false
     }
 
+    /// Whether the state with this [source](crate::Store::source) is known to have had the same rows as the first donor,
+    /// and as a majority of the members.
+    fn have_had_rows_of(&self, _source: u64) -> bool {
+        false
+    }
+
     /// Puts a request to the donor with this number, and waits for its reply. An error ends a fetch
     /// from that donor, so this should outlast a broken connection.
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String>;

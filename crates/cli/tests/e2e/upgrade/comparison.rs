@@ -6,7 +6,9 @@ use tidemark_replica::ClusterVersion;
 
 use super::load::Record;
 use super::{Ending, unpack};
+use crate::catch_up::trim_past;
 use crate::cluster::Cluster;
+use crate::members::add_member;
 use crate::node::Node;
 use crate::program::{assert_says, etcdctl, eventually, tidemark};
 
@@ -137,6 +139,41 @@ async fn version_11_serves_and_says_that_it_has_yet_to_compare_its_rows() {
         assert_says(&node.messages(), "has the same rows as every other member");
     }
     assert_is_upgraded_with_every_key(&cluster).await;
+}
+
+/// No history accounts for the row of a lease that has ended, and no state is reconciled while n3 is down.
+#[tokio::test]
+async fn a_return_sets_nothing_aside_although_a_member_is_down_at_version_11() {
+    let (_lock, mut cluster) = unpack(&Ending::Stopped.archive(AT_VERSION_11)).await;
+    for node in &mut cluster.nodes {
+        node.flags = node.flags.replace("--log-retain 1GiB", "--log-retain 2MiB");
+    }
+    start_without_the_last(&mut cluster).await;
+    add_member(&mut cluster, "--learner").await;
+    let mut client = cluster.nodes[0].connect().await;
+    let grant = async || client.lease_client().grant(600, None).await;
+    let lease = eventually("a grant", grant).await.id();
+    cluster.nodes[3].start();
+    cluster.nodes[3].await_status("its comparisons", |it| it.rows_compared_at.len() == 2).await;
+    let saved = cluster.nodes[3].data_dir.join("state/COMPARED");
+    let are_saved = async || match fs::read_to_string(&saved) {
+        Ok(json)
+            if json.matches("ended_at").count() - json.matches(r#""ended_at":null"#).count()
+                == 2 =>
+        {
+            Ok(())
+        }
+        other => Err(other),
+    };
+    eventually("the record of them", are_saved).await;
+    cluster.nodes[3].stop().await;
+
+    let revoked_at = client.lease_revoke(lease).await.unwrap().header().unwrap().revision();
+    trim_past(&mut cluster, revoked_at.cast_unsigned()).await;
+    cluster.nodes[3].start();
+    cluster.nodes[3].await_status("its return", |it| it.ready && it.fetched_bytes > 0).await;
+    cluster.assert_nothing_is_lost().await;
+    assert!(!cluster.nodes[3].data_dir.join("state/aside").exists());
 }
 
 #[tokio::test]
