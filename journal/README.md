@@ -196,6 +196,7 @@ the next number.
 | 381 | [etcd's proxy is known by a header that it omits](decisions/381-the-proxy-omits-a-header.md) | It cannot watch while users are on. |
 | 382 | [A password whose hash was ever stored needs a new salt](decisions/382-old-hashes-admit-nobody.md) | Old files and backups admit nobody. |
 | 330 | [Version 0.1 no longer runs beside this one](decisions/330-version-0-1-no-longer-runs-beside-us.md) | One full stop and a comparison of all rows end six losses and wrong answers. |
+| 331 | [What an unreconciled state costs](decisions/331-what-an-unreconciled-state-costs.md) | A list in pages scans once, and a return keeps no state that a majority has had. |
 | 410 | [2 TB is tested on a state that is computed when it is read](decisions/410-a-computed-state.md) | Old tables and values are made up over FUSE, and the load keeps the size level. |
 | 411 | [The archive: runs of entries under a chain of manifests](decisions/411-the-archives-design.md) | A design, not yet built. |
 | 290 | [A guest writes only to win](decisions/290-a-guest-writes-only-to-win.md) | Undone: elections published values that their candidates had replaced. |
@@ -298,3 +299,4 @@ These record measurements and test runs in the order in which they were made, th
 | [The log's figures, run by run](runs/the-logs-figures.md) | Every run behind the medians in the manual. |
 | [An attack on fetched states and the challenge](runs/attack-on-evidence.md) | No false alarm, and no leak of the secret. One fork that was called undetectable is an open bug again. |
 | [An attack on the changed write path](runs/attack-on-the-write-path.md) | Oddly encoded requests against an older build and etcd, old data, and clients that wait for each answer. |
+| [An attack on the upgrade](runs/attack-on-the-upgrade.md) | Every part of cluster version 12 together, against three old programs. No answer was wrong, but lists were slow and states piled up. |

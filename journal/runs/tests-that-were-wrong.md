@@ -1040,3 +1040,17 @@ These were not wrong. A fix has replaced their expected result by a refusal.
 | `witness_of_writes_returns`, and every fifth random seed | They run without landmarks. | As strict: that is how they ran before. |
 | The store's tests of transfers | Each requires that no fork is found, but for four with real forks. | Stricter. |
 | `lost-writes-*` | They lost a new role in a power cut. A relaxed cluster now syncs that first, so the set-up hung on its frozen disks. They lose no role now. | The rest is unchanged. Nobody else has read this. |
+
+## Cases of the mixed cluster with version 0.1
+
+[A rule](../decisions/330-version-0-1-no-longer-runs-beside-us.md) has replaced their expected results. These verdicts are from someone who wrote none of it.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `a_return_from_beyond_the_history_keeps_…` | It was expected to fail, and asked for the row's refusal. It now requires the row in the state that is set aside | It asks for less, but for all that two identical runs allow |
+| `a_count_is_right_as_soon_as_…` | A state of version 11 gives no count, and then the right one | As strict |
+| `assert_upgrades` | Tables are looked at after the start, and no longer once the node serves | Slightly weaker. Its bound on the bytes that are read until the node serves is unchanged |
+| `upgrade::rolling`, `formats` | A backup restores at its program's version, and old samples end at state 7 | As strict. An unfinished upgrade's backup is now restored by both programs |
+| `upgrade-finds-*` | Nothing may be served, where other slots had to be | As strict |
+| `return-from-a-wrong-donor` | The missed rows must be refused after the comparison, and no longer at once | **Weaker,** since no witness is asked. The gap is that of the guarantees' row on version 11, in which the donor serves those rows too |
+| The deleted cases with a node of 0.1 in a serving cluster | `released-node-cannot-join` shows that there is no such cluster | Nothing is lost |

@@ -9,7 +9,7 @@ import grpc
 from cases import case
 from cases.rights import harm
 from etcd import Client, Message, encode, span
-from rig import background, control, require
+from rig import background, control, require, until
 
 METHODS = ["/v3lockpb.Lock/Lock", "/v3electionpb.Election/Campaign"]
 
@@ -32,7 +32,7 @@ class Contenders:
 
     def acquire(self, draw, lease):
         """Asks up to three nodes at once, with short deadlines. Returns the revision of the first answer."""
-        request, calls = encode((1, "berth"), (2, lease)), []
+        request, calls = encode((1, "helm"), (2, lease)), []
         while True:
             stub = draw.choice(self.clients).channel.unary_unary(draw.choice(METHODS))
             calls.append(stub.future(request, timeout=draw.choice([0.005, 0.02, 0.1, 2])))
@@ -50,10 +50,25 @@ class Contenders:
             self.call(draw, "Lease/LeaseGrant", encode((1, 600), (2, lease)), "FAILED_PRECONDITION")
             won_at = self.acquire(draw, lease)
             time.sleep(draw.choice([0, 0.01, 0.05]))
-            own = self.call(draw, "KV/Range", span(f"berth/{lease:x}"))
+            own = self.call(draw, "KV/Range", span(f"helm/{lease:x}"))
             has_key = any(row.one(2) <= won_at for row in own.subs(2))
             self.turns.append((won_at, own.revision(), lease, has_key))
             self.call(draw, "Lease/LeaseRevoke", encode((1, lease)), "NOT_FOUND")
+
+    def have_ended(self):
+        """Lets nobody begin another turn."""
+        self.over.set()
+        return not any(thread.is_alive() for thread in self.threads)
+
+    def judge(self, seed):
+        """Returns the number of turns."""
+        turns = sorted(self.turns)
+        for turn, following in zip(turns, turns[1:]):
+            require(turn[1] < following[0], f"seed {seed}: two holders: {turn} and {following}")
+        lost = [turn for turn in turns if not turn[3]]
+        require(not lost, f"seed {seed}: holders lost their keys: {lost[:3]}")
+        control(len(turns) > 50, f"only {len(turns)} turns")
+        return len(turns)
 
 
 @case("locks-under-faults")
@@ -68,14 +83,5 @@ def locks_under_faults(rig):
         time.sleep(2)
         if rig.armed:
             harm(nodes, fault, draw)
-    contenders.over.set()
-    for thread in contenders.threads:
-        thread.join(60)
-        require(not thread.is_alive(), f"seed {seed}: a client never gets the lock")
-    turns = sorted(contenders.turns)
-    for turn, following in zip(turns, turns[1:]):
-        require(turn[1] < following[0], f"seed {seed}: two holders: {turn} and {following}")
-    lost = [turn for turn in turns if not turn[3]]
-    require(not lost, f"seed {seed}: holders lost their keys: {lost[:3]}")
-    control(len(turns) > 50, f"only {len(turns)} turns")
-    return f"seed {seed}: {len(turns)} turns"
+    require(until(contenders.have_ended, 60), f"seed {seed}: a client never gets the lock")
+    return f"seed {seed}: {contenders.judge(seed)} turns"

@@ -1,12 +1,15 @@
 """Members that still run an earlier program, in a cluster of version 10. RELEASED_BINARY is version 0.1."""
 
 import os
+import random
 import signal
+import subprocess
 import time
 
 from cases import case
-from etcd import encode
-from rig import Rig, by_role, control, insist, remove, require, sell, serving, start, still_shows, stop, until
+from cases.rights import set_up
+from etcd import Client, encode
+from rig import Rig, by_role, control, endpoints, insist, outrun, remove, require, sell, serving, start, still_shows, stop, until
 
 
 @case("released-node-cannot-join", program="RELEASED_BINARY", words="0.1 cannot run beside")
@@ -54,3 +57,38 @@ def waiting_leases(rig: Rig) -> str:
     require(insist(serving(kept, 60, require)[0].etcd.get, "hold").rows(), "the lease has ended while nobody could renew it")
     require(until(lambda: not insist(kept[0].etcd.get, "hold").rows(), 20), "the lease never ends")
     return "the lease waited"
+
+
+@case("version-10-is-left-through-faults")
+def leaving_through_faults(rig: Rig) -> str:
+    """Five nodes of version 0.1 have users. At the full stop one is behind the log, and one is gone for good. Root must be able to
+    remove that one with etcdctl. The others are then killed again and again (disarmed: never), and must end up serving every sale."""
+    new, rig.binary = rig.binary, control(os.environ.get("RELEASED_BINARY"), "RELEASED_BINARY is not set")
+    *kept, gone = nodes = rig.cluster(5)
+    sold, gone_id = sell(gone), insist(gone.etcd.members)[gone.name][0]
+    kept[-1].stop()
+    outrun(kept[:-1])
+    sold = sell(gone, 70)
+    set_up(gone)
+    stop(nodes)
+    rig.binary = new
+    start(kept)
+
+    def etcdctl(*argv: str) -> subprocess.CompletedProcess[str]:
+        argv = ("etcdctl", "--endpoints", endpoints(kept), *argv)
+        return subprocess.run(argv, capture_output=True, text=True)
+
+    control(until(lambda: "nothing is served" in kept[0].http("/readyz")[1], 30), kept[0].says)
+    removal = "member", "remove", f"{gone_id:x}"
+    require(etcdctl("--user", "ada:secret", *removal).returncode and etcdctl(*removal).returncode, "anybody may remove a member")
+    require(until(lambda: etcdctl("--user", "root:secret", *removal).returncode == 0, 30, 1), "root cannot remove the member")
+    for _ in range(8 * rig.armed):
+        stop(victims := random.sample(kept, random.randint(1, 4)))
+        start(victims)
+        time.sleep(random.uniform(0, 0.8))
+    require(until(lambda: all(it.http("/readyz")[0] == 200 for it in kept), 90), lambda: [it.says() for it in kept])
+    os.environ["RECORD_TOKEN"] = insist(kept[0].etcd.call, "Auth/Authenticate", encode((1, "root"), (2, "secret"))).one(2).decode()
+    for node in kept:
+        node.etcd = Client(node.address)
+    still_shows(kept, sold)
+    return "the four serve every sale"
