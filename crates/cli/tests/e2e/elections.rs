@@ -421,6 +421,35 @@ async fn a_call_that_arrives_after_its_retry_and_whose_cancellation_is_lost_repl
 }
 
 #[tokio::test]
+async fn a_call_that_arrives_after_its_retry_has_won_and_left_does_not_stay_the_winner() {
+    let cluster = Cluster::start(1, "").await;
+    let mut client = cluster.nodes[0].connect().await;
+    for campaigns in [false, true] {
+        let (lease, mut link) = (grant(&client).await, Link::to(&cluster.nodes[0]).await);
+        let call = move |mut client: Client| async move {
+            if campaigns {
+                client.campaign("given up", "old", lease).await.map(drop)
+            } else {
+                client.lock("given up", Some(LockOptions::new().with_lease(lease))).await.map(drop)
+            }
+        };
+        let given_up = tokio::spawn(call(link.client.clone()));
+        let request = link.hold_request().await;
+        given_up.abort();
+        call(client.clone()).await.unwrap();
+        let key = &format!("given up/{lease:x}")[..];
+        assert_eq!(client.delete(key, None).await.unwrap().deleted(), 1);
+
+        link.deliver(&request).await;
+        let is_absent = async || client.kv_client().get(key, None).await.unwrap().count() == 0;
+        assert!(!campaigns || is_absent().await, "the election has published its value");
+        drop(link);
+        eventually("its withdrawal", async || is_absent().await.then_some(()).ok_or("it has won"))
+            .await;
+    }
+}
+
+#[tokio::test]
 async fn a_campaign_over_json_replaces_no_other_value_of_its_lease() {
     let cluster = Cluster::start(1, "").await;
     let mut client = cluster.nodes[0].connect().await;

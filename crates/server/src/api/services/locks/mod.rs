@@ -15,7 +15,7 @@ use crate::api::services::handler::Handler;
 
 /// Whether a method needs its connection's pings, among the extensions of its request.
 pub(in crate::api) fn may_ping(path: &str) -> bool {
-    matches!(path, method::CAMPAIGN | method::PROCLAIM)
+    matches!(path, method::LOCK | method::CAMPAIGN | method::PROCLAIM)
 }
 
 pub(in crate::api) fn method(head: &Parts, needs_leader: bool) -> Option<Handler> {

@@ -9,6 +9,9 @@
 //!   joins anew if its creator withdraws. The value of one guest [does not count](Contender::withdrawal) as such a write.
 //! - A call writes its value once, as it joins, and only over a row that it saw before its client [proved](Session::prove_wanted)
 //!   to be still there.
+//!
+//! A call that has won asks for that proof too, and gives up without it. Its request may have arrived only after its retry
+//! had won and left. Nobody would then release the key.
 
 use std::time::Duration;
 
@@ -57,7 +60,10 @@ pub(super) async fn acquire(
         unwritten_through: None,
     };
     match contender.win().await {
-        Ok(header) => Ok((contender.place, header)),
+        Ok(header) => {
+            contender.session.prove_wanted_if_possible().await?;
+            Ok((contender.place, header))
+        }
         Err(Failure::Refused(Refusal::LeaseNotFound)) if contender.has_joined() => {
             Err(LockError::SessionExpired.into())
         }
@@ -156,6 +162,10 @@ impl Contender<'_> {
         let put = put(&self.place, self.value.clone().unwrap_or_default());
         let (mut seen_at, mut head) = (0, Some(range(keys_only(oldest(&self.place.name)))));
         self.has_found_value = false;
+        // A lock can be taken back unseen, but observers would be shown this value at once.
+        if self.value.is_some() {
+            self.session.prove_wanted_if_possible().await?;
+        }
         loop {
             match self.write(seen_at, put.clone(), head.clone()).await {
                 Ok(reply) if row(&reply, 2).is_some_and(|oldest| oldest.key == self.place.key) => {

@@ -200,6 +200,11 @@ impl Session {
         self.check_wanted()
     }
 
+    /// Likewise, but a call that came as JSON passes.
+    pub async fn prove_wanted_if_possible(&mut self) -> Result<(), Failure> {
+        if self.can_ping() { self.prove_wanted().await } else { Ok(()) }
+    }
+
     /// Sets memory aside for the next reply, if there is that much now.
     pub fn try_reserve(&mut self, pool: Pool, bytes: usize) -> Result<(), Failure> {
         self.reserved.cover(pool, bytes)
