@@ -1,6 +1,6 @@
 # A direct watch was told "compacted", and a young proxied one nothing
 
-**Found by** testers of [the fix for proxied watches](a-proxied-watch-fell-silent-without-its-right.md). The first half was a regression, and the fix below [silenced the proxy](the-proxys-probes-stop.md), and was undone. A node now [knows the proxy by a header that it omits](../decisions/381-the-proxy-omits-a-header.md).
+**Found by** testers of [the fix for proxied watches](a-proxied-watch-fell-silent-without-its-right.md). The first half was a regression, and the fix below [silenced the proxy](the-proxys-probes-stop.md), and was undone. A node now [disguises no denial, and ends the proxy's own watch instead](../decisions/381-the-proxy-omits-a-header.md).
 
 **How it showed** A direct watcher with `prev_kv` and `progress_notify` lost its right, and was told "compacted" (`direct-watch-is-told-compacted-at-a-revocation`).
 A proxied one from revision 1 fell silent (`young-proxied-watch-is-silent-after-a-revocation`).

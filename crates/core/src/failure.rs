@@ -57,6 +57,9 @@ pub enum Failure {
     /// The client cancelled the call, so nobody hears this.
     #[error("tidemark: the call was cancelled; not applied")]
     Abandoned,
+    /// Ends the watch by which etcd's gRPC proxy looks for a leader. At this code, the proxy ends all its clients' watches.
+    #[error("tidemark: etcd's gRPC proxy cannot watch while users are on; not applied")]
+    ProxyDismissed,
     /// The request is over the limit of 1.5 MiB.
     #[error("etcdserver: request is too large")]
     TooLarge,
@@ -87,6 +90,7 @@ impl Failure {
             Self::Rejected(_) => Code::FailedPrecondition,
             Self::Member(error) => error.code(),
             Self::NoSuchService => Code::NotFound,
+            Self::ProxyDismissed => Code::Cancelled,
             Self::Invalid(_) | Self::NotGrpc | Self::Abandoned | Self::TooLarge => {
                 Code::InvalidArgument
             }

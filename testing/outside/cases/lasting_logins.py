@@ -29,7 +29,7 @@ class Deployment:
             self.clock = WallClock(rig, self.nodes)
             rig.boot(self.nodes)
         self.direct = endpoints(self.nodes)
-        self.spawn("proxy", "etcd", "grpc-proxy", "start", f"--endpoints={self.direct}", f"--listen-addr={PROXY}", f"--data-dir={rig.root}/proxy")
+        self.proxy, _ = self.spawn("proxy", "etcd", "grpc-proxy", "start", f"--endpoints={self.direct}", f"--listen-addr={PROXY}", f"--data-dir={rig.root}/proxy")
         control(until(lambda: Client(PROXY).get("nothing"), 20), "the proxy has not started")
         if has_users:
             self.turn_users_on()

@@ -1,8 +1,12 @@
 """Stock clients that have a password, when a token or a right ends. With CONTROL_ETCD=PROGRAM, they use a real etcd."""
 
 import contextlib
+import json
+import os
 import queue
+import signal
 import socket
+import subprocess
 import time
 from pathlib import Path
 
@@ -11,7 +15,7 @@ from cases.import_assumptions import patroni
 from cases.lasting_logins import PROXY, Deployment
 from cases.young_proxied_watches import with_reader
 from etcd import Client, LoggedIn, Watch, encode
-from rig import CLIENT, Rig, background, control, insist, now, require, restart, sh, until
+from rig import CLIENT, Rig, background, control, endpoints, insist, now, require, restart, sh, until
 
 NODE_CLIENT = """
 const {Etcd3} = require('etcd3'), [hosts, username] = process.argv.slice(1);
@@ -174,6 +178,60 @@ def proxy_stops_probing(rig: Rig) -> str:
     if rig.armed:
         restart_in_turn(site)
     return watches_end_with_users(site, PROXY)
+
+
+@case("proxy-misses-that-users-are-turned-on")
+def paused_proxy(rig: Rig) -> str:
+    """Watches go through the proxy. It is paused while users are turned on and every node is restarted (disarmed: it is not paused).
+    Each watch must end."""
+    site = Deployment(rig, has_users=False)
+    watches = [Watch(Client(PROXY), f"slot/{i}/") for i in range(4)]
+    for i, watch in enumerate(watches):
+        control(until(lambda i=i, watch=watch: site.put(f"slot/{i}/1") or watch.events, 15), "the watch shows nothing")
+    if rig.armed:
+        site.proxy.send_signal(signal.SIGSTOP)
+    site.turn_users_on()
+    restart_in_turn(site)
+    site.proxy.send_signal(signal.SIGCONT)
+    require(until(lambda: all(it.ended for it in watches), 30), lambda: f"some watches are open: {[it.ended for it in watches]}")
+    return "each watch has ended"
+
+
+@case("upgrade-keeps-the-leases-of-stock-clients", waits=65)
+def upgrade_keeps_leases(rig: Rig) -> str:
+    """Root's password is from version 0.1. The last release finishes its upgrade, and the password is set again, as its changelog asks.
+    Patroni and Node's `etcd3` then hold leases. The cluster rolls to this program, and finishes that upgrade (disarmed: does not).
+    Both must keep their leases."""
+    new, rig.binary = rig.binary, os.environ["RELEASED_BINARY"]
+    nodes = rig.cluster(3)
+    as_root = ["--endpoints", endpoints(nodes), "--user", "root:secret"]
+    for words in ("user add root:secret", "auth enable"):
+        sh("etcdctl", *as_root[:2], *words.split())
+
+    def upgrade(program: str, finishes: bool) -> None:
+        rig.binary = program
+        for n in nodes:
+            restart([n])
+            control(until(lambda n=n: n.http("/readyz")[0] == 200, 60), n.says)
+        control(not finishes or until(lambda: rig.attempt("upgrade", "finish", *as_root), 90), "not finished")
+
+    upgrade(os.environ["PREVIOUS_BINARY"], True)
+    control(until(lambda: any("ReplaceHashes" in n.log.read_text() for n in nodes), 30), "the hash was not replaced")
+    subprocess.run(["etcdctl", *as_root, "user", "passwd", "root", "--interactive=false"], input=b"secret\n", check=True)
+    log = patroni(rig, nodes, dict(username="root", password="secret"), ttl=30, loop_wait=10, retry_timeout=10)
+    candidate = subprocess.Popen(["node", "-e", NODE_CLIENT + NODE_CANDIDATE, endpoints(nodes), "root"], stdout=subprocess.PIPE, text=True)
+    control("elected" in candidate.stdout.readline(), "it has not won")
+
+    def leased_rows() -> set[tuple[str, int]]:
+        rows = json.loads(subprocess.check_output(["etcdctl", *as_root, "get", "--prefix", "", "-w", "json"]))["kvs"]
+        return {(it["key"], it["lease"]) for it in rows if "lease" in it}
+
+    before = leased_rows()
+    upgrade(new, rig.armed)
+    time.sleep(45)
+    require(before <= leased_rows(), "a lease has ended")
+    require("Demoting" not in log.read_text(), lambda: f"Patroni has shut its primary down, and now says {log.read_text()[-120:]!r}")
+    return f"all {len(before)} keys have their leases"
 
 
 @case("old-passwords-keep-others-out-at-the-proxy")

@@ -12,10 +12,16 @@ from rig import Node, Rig, control, endpoints, insist, require, sh, until
 
 WATCHER = """package main
 
-import ("context"; "fmt"; "os"; "time"; "go.etcd.io/etcd/clientv3")
+import ("context"; "fmt"; "os"; "time"; "go.etcd.io/etcd/clientv3"; "google.golang.org/grpc")
+
+func pass(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption) (grpc.ClientStream, error) {
+	return open(ctx, d, c, method, o...)
+}
 
 func main() {
-	client, _ := clientv3.New(clientv3.Config{Endpoints: os.Args[1:], Username: "ada", Password: "secret", DialTimeout: time.Minute})
+	settings := clientv3.Config{Endpoints: os.Args[1:2], Username: "ada", Password: "secret", DialTimeout: time.Minute}
+	if len(os.Args) > 2 { settings.DialOptions = []grpc.DialOption{grpc.WithStreamInterceptor(pass)} }
+	client, _ := clientv3.New(settings)
 	for reply := range client.Watch(context.Background(), "slot/", clientv3.WithPrefix(), clientv3.WithPrevKV()MORE) {
 		for _, event := range reply.Events { fmt.Println(string(event.Kv.Key)) }
 		fmt.Println(reply.Err())
@@ -41,14 +47,16 @@ def with_reader(rig: Rig) -> tuple[Deployment, list[str]]:
     return site, as_root
 
 
-@case("direct-watch-is-told-compacted-at-a-revocation")
-def direct_watch(rig: Rig) -> str:
-    """Go's client calls a node directly, with both of the proxy's options (disarmed: one), and its user loses the role.
-    It must not be told "compacted", nor be shown a later sale, which etcd 3.4 does."""
+@case("direct-watch-is-told-compacted-at-a-revocation", intercepts=False)
+@case("intercepted-watch-is-told-compacted", intercepts=True)
+def direct_watch(rig: Rig, intercepts: bool) -> str:
+    """Go's client calls a node directly, with both of the proxy's options (disarmed: one), and perhaps an interceptor of its own, as the
+    proxy has. It must be shown a sale. Its user then loses the role. It must not be told "compacted", nor be shown a later sale, which
+    etcd 3.4 does."""
     site, as_root = with_reader(rig)
     program = build_go(rig, "watcher", WATCHER.replace("MORE", ", clientv3.WithProgressNotify()" * rig.armed))
-    watcher, shown = site.spawn("watcher", str(program), site.nodes[0].address)
-    control(until(lambda: site.put("slot/1") or "slot/1" in shown.read_text(), 10), shown.read_text)
+    watcher, shown = site.spawn("watcher", str(program), site.nodes[0].address, *["intercept"] * intercepts)
+    require(until(lambda: site.put("slot/1") or "slot/1" in shown.read_text(), 10), shown.read_text)
     sh(*as_root, "user", "revoke-role", "ada", "reader")
     site.put("slot/2")
     until(lambda: watcher.poll() is not None, 30)

@@ -152,7 +152,7 @@ async fn once_users_are_on_etcds_proxy_ends_its_watches_and_refuses_new_ones() {
         assert_ne!(line, "ben");
     }
     let refusal = etcdctl(&at, "--user root:secret watch slot").await.unwrap_err();
-    assert_says(&refusal, "cannot watch while users are on");
+    assert_says(&refusal, "the client connection is closing");
     assert_says(&etcdctl(&at, "--user root:secret get slot").await.unwrap(), "ben");
 }
 

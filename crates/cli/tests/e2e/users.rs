@@ -232,23 +232,26 @@ async fn watch_like_proxy(client: &Client, start_revision: i64) -> Answers {
     client.stream_framed(method::WATCH, grpc::encode(&request)).await.unwrap()
 }
 
-async fn assert_ends_as_compacted(mut stream: Answers, cause: &str) {
-    assert!(!next(&mut stream).await.unwrap().canceled);
-    let end = next(&mut stream).await.unwrap();
-    assert!(end.canceled && end.compact_revision > 0 && end.events.is_empty(), "{end:?}");
-    assert_says(&end.cancel_reason, cause);
+#[tokio::test]
+async fn the_probe_of_a_proxy_is_cancelled_while_users_are_on() {
+    let cluster = with_users(1).await;
+    let probe = async || {
+        let mut stream = watch(&like_go(&cluster.nodes[0]), &["__lostleader"], i64::MAX - 2).await;
+        next(&mut stream).await
+    };
+    assert_says(&format!("{:?}", probe().await.unwrap_err()), "Cancelled");
+    as_root(&cluster.nodes[0], "auth disable").await;
+    assert!(!probe().await.unwrap().canceled);
 }
 
 #[tokio::test]
-async fn with_users_on_a_proxys_watch_gets_the_one_error_that_it_passes_on_whatever_its_token() {
+async fn a_direct_watch_that_looks_like_a_proxys_is_served_if_it_has_the_right() {
     let cluster = with_users(1).await;
-    let client = sales(&cluster.nodes[0]);
-    let ended = client.with_login(None).with_metadata(&[GO, ("token", "ended")]);
-    for client in [ended, client.with_metadata(&[GO])] {
-        for start in [2, 1, 0] {
-            assert_ends_as_compacted(watch_like_proxy(&client, start).await, NOT_PROXIED).await;
-        }
-    }
+    let mut stream = watch_like_proxy(&sales(&cluster.nodes[0]).with_metadata(&[GO]), 0).await;
+    assert!(!next(&mut stream).await.unwrap().canceled);
+    as_root(&cluster.nodes[0], "role add unrelated").await;
+    as_root(&cluster.nodes[0], "put fare 9").await;
+    assert_eq!(next(&mut stream).await.unwrap().events.len(), 1);
 }
 
 #[tokio::test]
@@ -311,7 +314,8 @@ async fn a_direct_watch_with_the_proxys_options_is_told_that_it_lacks_the_right(
     as_root(&cluster.nodes[0], "role revoke-permission seller fare").await;
     let client = sales(&cluster.nodes[0]);
     let needs_leader = client.with_metadata(&[GO, ("hasleader", "true")]);
-    for client in [client.with_metadata(&[GO, GO_CLIENT]), needs_leader, client] {
+    let like_proxy = client.with_metadata(&[GO]);
+    for client in [client.with_metadata(&[GO, GO_CLIENT]), needs_leader, like_proxy, client] {
         let refusal = next(&mut watch_like_proxy(&client, 2).await).await.unwrap();
         assert!(refusal.canceled && refusal.compact_revision == 0, "{refusal:?}");
         assert_says(&refusal.cancel_reason, DENIED);

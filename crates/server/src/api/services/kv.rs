@@ -178,7 +178,7 @@ impl Kv {
             Ok(Request::Range(range))
                 if self.may_be_proxy
                     && proxy::precedes_watch(&range)
-                    && service.backend.store.policy().is_on() =>
+                    && proxy::is_barred_by(&service.backend.store.policy()) =>
             {
                 call.fail(&proxy::refusal(), &service.metrics);
             }

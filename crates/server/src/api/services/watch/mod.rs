@@ -184,7 +184,7 @@ impl Stream<'_> {
                 let cancel_reason = format!("rpc error: code = {:?} desc = {why}", why.code());
                 let log_base = self.service.backend.log.terms().base().index.0.cast_signed();
                 let is_history_gone = (1..log_base).contains(&create.start_revision);
-                if !self.rights.refuses_as_compacted(&policy, is_history_gone) {
+                if !self.rights.refuses_as_compacted(&why, is_history_gone) {
                     if self.rights.refusal_ends_stream(&why) {
                         return Err(why);
                     }

@@ -1,18 +1,29 @@
-//! Recognises the watches of etcd's gRPC proxy, which are not served while users are on.
+//! Recognises etcd's gRPC proxy, which may not watch while users are on.
 //!
 //! The proxy puts all its clients' watches on one stream, with the token of the first. So a node could not end one user's
-//! watch when that user loses the right. The proxy also passes on no error of a watch but "compacted". After any other, its
-//! clients wait for events for ever.
+//! watch when that user loses the right. The proxy also drops a watch's denial, and its clients then wait for events for ever.
 //!
-//! It is known by [its library](Library::BareGo), and by the form of its requests. A direct client that has both counts as
-//! the proxy, and is told which metadata sets it apart.
+//! Two refusals do reach them: that of [its probe](is_probe) ends the watches that it has, and that of
+//! [its count](precedes_watch) fails a new one. A direct client can look like the proxy's stream, so the watchers there are
+//! judged as any others are.
 
 use tidemark_core::Failure;
 use tidemark_etcd::pb::{RangeRequest, WatchCreateRequest};
+use tidemark_kv::auth::Policy;
 
 use super::library::Library;
 
-/// Why the proxy's watches are refused.
+/// Whether users are known to be on. A node that cannot read them must not dismiss a proxy that the others serve.
+pub(in crate::api) fn is_barred_by(policy: &Policy) -> bool {
+    policy.is_on() && policy.is_readable()
+}
+
+/// Whether this is the watch by which the proxy looks for a leader. It asks again whenever that ends.
+pub(super) fn is_probe(request: &WatchCreateRequest) -> bool {
+    request.key == "__lostleader" && request.start_revision == i64::MAX - 2
+}
+
+/// Why the proxy's count is refused.
 pub(in crate::api) fn refusal() -> Failure {
     let why = "etcd's gRPC proxy shares watches among users, so it cannot watch while users are on: watch at the nodes. \
                A direct client gets this only if it lacks the metadata client-api-version";

@@ -37,8 +37,8 @@ impl Rights {
 
     /// Why a new watcher is refused.
     pub fn objection(&self, policy: &Policy, request: &WatchCreateRequest) -> Option<Failure> {
-        let why = if self.bars_proxy(policy) {
-            proxy::refusal()
+        let why = if proxy::is_probe(request) && proxy::is_barred_by(policy) {
+            Failure::ProxyDismissed
         } else {
             self.check(policy, watched_by(request)).err()?.into()
         };
@@ -46,24 +46,22 @@ impl Rights {
         Some(why)
     }
 
-    /// The proxy asks for a watcher while users are on only if it accepted that before they were, or by an earlier release.
-    fn bars_proxy(&self, policy: &Policy) -> bool {
-        self.signs.may_be_proxy() && policy.is_on()
-    }
-
-    /// Whether a refusal takes the form of "compacted", which alone the proxy passes on.
+    /// Whether a refusal takes the form of "compacted", which alone the proxy passes on. It does so only if that is true.
     ///
-    /// While users are off, only a missing span is refused. A watcher that the proxy resumes there began before the
-    /// rescue, so its history is indeed gone.
-    pub fn refuses_as_compacted(&self, policy: &Policy, is_history_gone: bool) -> bool {
-        self.signs.may_be_proxy() && (policy.is_on() || is_history_gone)
+    /// A watcher that the proxy resumes in a missing span began before the rescue, so its history is indeed gone.
+    pub fn refuses_as_compacted(&self, why: &Failure, is_history_gone: bool) -> bool {
+        self.signs.may_be_proxy() && is_history_gone && *why == Refusal::RowsMissing.into()
     }
 
     /// A refusal that etcd lacks must end the stream, unless its client notices a refused watcher: see `Hub::create`.
     /// Go's does, and would not resume the stream's other watchers.
     pub fn refusal_ends_stream(&self, why: &Failure) -> bool {
-        matches!(why, Failure::Refused(Refusal::RowsMissing | Refusal::UsersInDoubt))
-            && !matches!(self.signs.library, Library::Go | Library::BareGo)
+        match why {
+            Failure::Refused(Refusal::RowsMissing | Refusal::UsersInDoubt) => {
+                !matches!(self.signs.library, Library::Go | Library::BareGo)
+            }
+            why => *why == Failure::ProxyDismissed,
+        }
     }
 
     /// Ends the stream if any watcher has lost its right. If others have not, or its client may be the proxy, it ends as
@@ -71,9 +69,6 @@ impl Rights {
     pub fn confirm(&mut self, policy: &Policy, hub: &Hub, stream: StreamId) -> Result<(), Failure> {
         if std::mem::replace(&mut self.checked, policy.changes()) == policy.changes() {
             return Ok(());
-        }
-        if self.bars_proxy(policy) && hub.watched(stream).next().is_some() {
-            return Err(self.signs.ending(proxy::refusal()));
         }
         let verdicts = || hub.watched(stream).map(|span| self.check(policy, span));
         match verdicts().find_map(Result::err) {
