@@ -3,6 +3,7 @@
 //! Version 0.1 could leave a member without some sales. So a cluster that it has written takes no write, shows no key and
 //! ends no lease. Its members compare their rows meanwhile, and the host of its leader then raises the version.
 
+use tidemark_kv::users::Action;
 use tidemark_kv::{Command, Request};
 use tidemark_replica::{ClusterVersion, Membership};
 
@@ -21,6 +22,10 @@ pub fn serves_nothing(membership: &Membership) -> bool {
 pub(crate) fn is_for_operators(operation: &Operation) -> bool {
     let Operation::Kv(request) = operation else { return !operation.is_kv() };
     match request.body() {
+        // The last step before the raise, and what a login needs after it. No client can send either.
+        Request::Command(Command::ChangeUsers(change)) => {
+            matches!(change.action(), Action::BarExposed | Action::ReplaceSalt)
+        }
         Request::Command(command) => matches!(
             command,
             Command::CheckRoot(_) | Command::GetLogin(_) | Command::GetAuthStatus(_)
@@ -34,23 +39,27 @@ pub(crate) fn is_for_operators(operation: &Operation) -> bool {
 #[cfg(test)]
 mod tests {
     use tidemark_etcd::pb::{LeaseGrantRequest, RangeRequest};
-    use tidemark_kv::users::CheckRoot;
+    use tidemark_kv::users::{self, CheckRoot};
     use tidemark_replica::Change;
 
     use super::*;
     use crate::testing::write;
 
     #[test]
-    fn only_what_shows_no_key_and_writes_no_row_is_for_operators() {
+    fn only_what_shows_no_key_and_writes_none_is_for_operators() {
         let range = |key: &'static str, end: &'static str| {
             let range =
                 RangeRequest { key: key.into(), range_end: end.into(), ..Default::default() };
             Operation::of(Request::Range(range))
         };
         let command = |command| Operation::of(Request::Command(command));
+        let change_users =
+            |action| command(Command::ChangeUsers(users::Change::new(action, "", "")));
         for operation in [
             range("\x01", "\x01"),
             command(Command::CheckRoot(CheckRoot::default())),
+            change_users(Action::BarExposed),
+            change_users(Action::ReplaceSalt),
             Operation::Change(Change::FinishUpgrade),
         ] {
             assert!(is_for_operators(&operation), "{operation:?}");
@@ -58,6 +67,7 @@ mod tests {
         for operation in [
             range("a", ""),
             range("\0", "\0"),
+            change_users(Action::UserAdd),
             command(Command::Grant(LeaseGrantRequest::default())),
             Operation::of(write(1).request().clone()),
         ] {

@@ -13,11 +13,13 @@ from .rescue import make_seed
 from .rights_and_audit import add_user, call, log_in, turn_users_on
 
 
-@case("kept-logins-end-as-others-do")
-def kept_logins(rig: Rig) -> str:
-    """140 users log in under the last release. The upgrade is finished (disarmed: not), and all nodes are killed. Their tokens must work,
-    but only until a change of password, a new user of the same name, or `auth disable`."""
-    new, rig.binary = rig.binary, os.environ["PREVIOUS_BINARY"]
+@case("kept-logins-end-as-others-do", first="PREVIOUS_BINARY")
+@case("kept-logins-of-version-0.1-last-until-the-finish", first="RELEASED_BINARY")
+def kept_logins(rig: Rig, first: str) -> str:
+    """140 users log in under the last release, and its upgrade is finished (disarmed: not). Or they log in under version 0.1, and the
+    cluster stays at version 11. All nodes are killed. Their tokens must work, but only until a change of password, a new user of the
+    same name, or `auth disable`."""
+    new, rig.binary = rig.binary, os.environ[first]
     a, *_ = nodes = rig.cluster(3)
     root, rig.binary = turn_users_on(a.etcd), new
     def join(i):
@@ -27,12 +29,18 @@ def kept_logins(rig: Rig) -> str:
     def come_back(some):
         for n in start(some):
             control(until(lambda n=n: call(n.etcd, root, "KV/Range", encode((1, "k"))), 30), n.says)
-    for n in nodes:
-        n.stop(signal.SIGTERM)
-        come_back([n])
+    def roll(program: str, finishes: bool) -> None:
+        rig.binary = program
+        for n in nodes:
+            n.stop(signal.SIGTERM)
+            come_back([n])
+        control(not finishes or rig.attempt("upgrade", "finish", "--endpoints", endpoints(nodes), "--user", "root:secret"), "not finished")
+    if is_old := first == "RELEASED_BINARY":
+        roll(os.environ["PREVIOUS_BINARY"], True)
+        control(until(lambda: any("ReplaceHashes" in n.log.read_text() for n in nodes), 30), "no hash was replaced")
+    roll(new, rig.armed and not is_old)
     def works(token):
         return [bool(call(n.etcd, token, method, encode((1, "k")))) for n in nodes for method in ("KV/Put", "KV/Range")]
-    control(not rig.armed or rig.attempt("upgrade", "finish", "--endpoints", endpoints(nodes), "--user", "root:secret"), "not finished")
     for _ in range(4):
         require(all(map(all, each(works, tokens))), "a token ended at the finish")
         time.sleep(1)

@@ -32,10 +32,12 @@ def forge(bcrypt_hash: bytes, epoch: int) -> list[str]:
     return [token(bcrypt_hash, bytes(16)), token(verifier, secret)]
 
 
-@case("old-hash-admits-nobody")
-def old_hash(rig: Rig) -> str:
+@case("old-hash-admits-nobody", rolls=False)
+@case("old-hash-admits-nobody-after-a-rolling-upgrade", rolls=True)
+def old_hash(rig: Rig, rolls: bool) -> str:
     """Root's password is set under version 0.1, and a backup is taken. Tokens are computed from that backup's hash (disarmed: from another).
-    Once the upgrade is finished, the cluster must refuse them, both before and after root has logged in again."""
+    This program must never serve them after a full stop. If the last release has come between, it must refuse them as soon as
+    `upgrade finish` returns. Both hold before and after root has logged in again."""
     new, rig.binary = rig.binary, os.environ["RELEASED_BINARY"]
     [n] = rig.cluster(1)
     for words in ("user add root:secret", "auth enable"):
@@ -51,10 +53,13 @@ def old_hash(rig: Rig) -> str:
         return any(call(n.etcd, token, "KV/Put", encode((1, "slot/0"), (2, "bob")), 5) for token in tokens)
 
     control(is_admitted() == rig.armed, "the tokens are not well made")
-    rig.binary = new
-    restart([n])
-    control(until(lambda: rig.attempt("upgrade", "finish", *as_root), 60), "not finished")
-    time.sleep(5)
+    for rig.binary in [os.environ["PREVIOUS_BINARY"]] * rolls + [new]:
+        restart([n])
+        if rolls:
+            control(until(lambda: rig.attempt("upgrade", "finish", *as_root), 60), "not finished")
+        else:
+            require(not until(is_admitted, 10, 0.01), "a token made from the old backup wrote as root, as the cluster began to serve")
+            control(until(lambda: n.http("/readyz")[0] == 200, 60), n.says)
     require(not is_admitted(), "a token made from the old backup wrote as root")
     sh("etcdctl", *as_root, "put", "slot/0", "ada")
     require(not is_admitted(), "after root's login, a token made from the old backup wrote as root")

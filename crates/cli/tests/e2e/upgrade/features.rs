@@ -125,12 +125,6 @@ async fn assert_serves_and_restores(name: &str) {
     let [compacted, kept, _, deleted_at]: [i64; 4] = serde_json::from_slice(&record).unwrap();
     assert_is_unswept(&cluster, deleted_at);
     cluster.start_all().await;
-    // The tokens of passwords from version 0.1 end just after the cluster has raised its version.
-    if name == "cluster-5" {
-        let has_barred = |node: &Node| node.messages().contains("BarExposed");
-        let barred = async || cluster.nodes.iter().any(has_barred).then_some(()).ok_or("not yet");
-        eventually("the end of the old tokens", barred).await;
-    }
     for node in &cluster.nodes {
         let mut client = as_root(node).await;
         assert_eq!(count_at(&mut client, deleted_at - 1).await, DELETED);

@@ -54,9 +54,9 @@ async fn after_the_upgrade_an_old_hash_makes_no_token_and_its_password_still_log
     start_without_the_last(&mut cluster).await;
     assert!(admits_any(&cluster.nodes[0], forged).await, "the tokens are not well made");
     cluster.start_all().await;
-    let is_barred =
-        async || (!admits_any(&cluster.nodes[0], forged).await).then_some(()).ok_or("admitted");
-    eventually("a refusal", is_barred).await;
+    for node in &cluster.nodes {
+        assert!(!admits_any(node, forged).await, "it served before the hashes were barred");
+    }
 
     // These logins race to give the password a new salt. None may end another's token.
     let log_in = async |number: usize| {

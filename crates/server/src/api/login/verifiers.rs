@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_core::Failure;
 use tidemark_core::status::Role;
 use tidemark_formats::ClusterVersion;
 use tidemark_kv::Command;
@@ -23,22 +24,33 @@ pub(in crate::api) fn are_allowed(backend: &Backend) -> bool {
 
 /// It never ends, since a node that has yet to hear of the new version may still send a hash.
 pub(in crate::api) async fn replace_hashes(backend: Arc<Backend>) {
-    let node = Backend::itself();
     loop {
         tokio::time::sleep(INTERVAL).await;
         if backend.status.latest().role != Role::Leader {
             continue;
         }
-        let (policy, version) = (backend.store.policy(), backend.status.membership().version);
-        let change = if version >= ClusterVersion::THIRD && policy.admits_exposed() {
-            Change::new(Action::BarExposed, "", "")
-        } else if are_allowed(&backend) && policy.has_bare_hashes() {
-            Change::new(Action::ReplaceHashes, "", "").with_expiries(live_expiries())
-        } else {
-            continue;
-        };
-        let what = format!("{change:?}");
-        let outcome = backend.command::<()>(&node, Command::ChangeUsers(change)).await;
-        audit::note_change(&node, &what, &outcome);
+        // The audit log has any failure, and the next turn tries again.
+        if backend.status.membership().version >= ClusterVersion::THIRD {
+            _ = bar_exposed(&backend).await;
+        }
+        if are_allowed(&backend) && backend.store.policy().has_bare_hashes() {
+            let change = Change::new(Action::ReplaceHashes, "", "");
+            _ = make(&backend, change.with_expiries(live_expiries())).await;
+        }
     }
+}
+
+/// Ends the tokens that old hashes can make, unless there are none. No earlier program may serve the cluster afterwards.
+pub(in crate::api) async fn bar_exposed(backend: &Backend) -> Result<(), Failure> {
+    if !backend.store.policy().admits_exposed() {
+        return Ok(());
+    }
+    make(backend, Change::new(Action::BarExposed, "", "")).await
+}
+
+async fn make(backend: &Backend, change: Change) -> Result<(), Failure> {
+    let (node, what) = (Backend::itself(), format!("{change:?}"));
+    let outcome = backend.command::<()>(&node, Command::ChangeUsers(change)).await;
+    audit::note_change(&node, &what, &outcome);
+    outcome.map(drop)
 }

@@ -12,6 +12,7 @@ use tidemark_store::{RECONCILED_VERSION, StateReply};
 
 use crate::api::backend::Backend;
 use crate::api::call::requester::Requester;
+use crate::api::login::verifiers;
 use crate::api::own::{Empty, FINISH_UPGRADE, FinishUpgradeReply};
 use crate::api::service::Service;
 use crate::api::services::handler::Handler;
@@ -56,7 +57,19 @@ async fn raise(backend: &Backend, who: &Requester) -> Result<(), Failure> {
     if version < RECONCILED_VERSION {
         check_all_are_reconciled(backend).await?;
     }
-    backend.admin(who, Operation::Change(Change::FinishUpgrade)).await.map(drop)
+    // Otherwise the reader of an old backup could be root for the cluster's first moment of service.
+    if backend.status.serves_nothing() {
+        verifiers::bar_exposed(backend).await?;
+    }
+    backend.admin(who, Operation::Change(Change::FinishUpgrade)).await?;
+    if backend.status.membership().version < ClusterVersion::THIRD {
+        return Ok(());
+    }
+    // At version 11 this must come second, since the earlier program could return. The leader would do it within a second,
+    // but the operator is about to be told that it is done.
+    verifiers::bar_exposed(backend).await.map_err(|why| {
+        Failure::OutcomeUnknown(format!("old passwords' tokens may still count ({why})"))
+    })
 }
 
 /// An upgrade is not finished while rows are known to differ. The members share their lists of those.
