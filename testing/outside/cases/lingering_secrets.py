@@ -68,13 +68,16 @@ def old_hash(rig: Rig, rolls: bool) -> str:
 
 @case("etcdctl-outlasts-its-old-password")
 def old_password(rig: Rig) -> str:
-    """Root's password is set under version 0.1. On the new program, `etcdctl` holds a lock and watches. The upgrade is finished
+    """Root's password is set under version 0.1. On the new program at version 11, `etcdctl` holds a lock and watches. The upgrade is finished
     (disarmed: it is not), which ends their tokens. Both must log in again, and go on."""
     new, rig.binary = rig.binary, os.environ["RELEASED_BINARY"]
     [n] = rig.cluster(1)
     for words in ("user add root:secret", "auth enable"):
         sh("etcdctl", f"--endpoints={n.address}", *words.split())
-    rig.binary, as_root = new, ["--endpoints", n.address, "--user", "root:secret"]
+    rig.binary, as_root = os.environ["PREVIOUS_BINARY"], ["--endpoints", n.address, "--user", "root:secret"]
+    restart([n])
+    control(until(lambda: rig.attempt("upgrade", "finish", *as_root), 60), "it stays at version 10")
+    rig.binary = new
     restart([n])
     control(until(lambda: n.http("/readyz")[0] == 200, 60), n.says)
 

@@ -368,13 +368,17 @@ impl Link {
         Self { client, near, far }
     }
 
-    /// Takes what the client sends, up to the request with the value "given up".
+    /// Takes what the client sends, up to the end of its next request.
     async fn hold_request(&mut self) -> Vec<u8> {
+        const LAST_DATA: [u8; 2] = [0, 1];
         let mut held = Vec::new();
-        while !held.windows(8).any(|it| it == b"given up") {
-            assert!(within_limit("the request", self.near.read_buf(&mut held)).await.unwrap() > 0);
+        loop {
+            let frame = read_frame(&mut self.near).await;
+            held.extend(&frame);
+            if frame[3..5] == LAST_DATA {
+                return held;
+            }
         }
-        held
     }
 
     /// Delivers a request and nothing after it, and waits until the node has sent a ping or answered the call.
@@ -382,16 +386,17 @@ impl Link {
         const HEADERS: u8 = 1;
         const PING: u8 = 6;
         self.far.write_all(request).await.unwrap();
-        loop {
-            let mut header = [0; 9];
-            within_limit("a frame", self.far.read_exact(&mut header)).await.unwrap();
-            if matches!(header[3], HEADERS | PING) {
-                return;
-            }
-            let length = u32::from_be_bytes([0, header[0], header[1], header[2]]);
-            self.far.read_exact(&mut vec![0; length as usize]).await.unwrap();
-        }
+        while !matches!(read_frame(&mut self.far).await[3], HEADERS | PING) {}
     }
+}
+
+/// One frame of HTTP/2. Its first three bytes are its length, and the next two its type and flags.
+async fn read_frame(from: &mut TcpStream) -> Vec<u8> {
+    let mut frame = vec![0; 9];
+    within_limit("a frame", from.read_exact(&mut frame)).await.unwrap();
+    frame.resize(9 + u32::from_be_bytes([0, frame[0], frame[1], frame[2]]) as usize, 0);
+    from.read_exact(&mut frame[9..]).await.unwrap();
+    frame
 }
 
 #[tokio::test]
@@ -428,16 +433,16 @@ async fn a_call_that_arrives_after_its_retry_has_won_and_left_does_not_stay_the_
         let (lease, mut link) = (grant(&client).await, Link::to(&cluster.nodes[0]).await);
         let call = move |mut client: Client| async move {
             if campaigns {
-                client.campaign("given up", "old", lease).await.map(drop)
+                client.campaign("berth", "old", lease).await.map(drop)
             } else {
-                client.lock("given up", Some(LockOptions::new().with_lease(lease))).await.map(drop)
+                client.lock("berth", Some(LockOptions::new().with_lease(lease))).await.map(drop)
             }
         };
         let given_up = tokio::spawn(call(link.client.clone()));
         let request = link.hold_request().await;
         given_up.abort();
         call(client.clone()).await.unwrap();
-        let key = &format!("given up/{lease:x}")[..];
+        let key = &format!("berth/{lease:x}")[..];
         assert_eq!(client.delete(key, None).await.unwrap().deleted(), 1);
 
         link.deliver(&request).await;
