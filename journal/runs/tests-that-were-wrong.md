@@ -1020,9 +1020,23 @@ The store's `tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_a
 | `relaxed-witness-returns-*` | If the witness led, or was handed the lead, they met the open bug of a term that is not opened twice. | All five stop for the copies, and the set-up requires a repeated term. A new case, which is expected to fail, keeps the old set-up with a witness that leads. |
 | `relaxed-witness-crashes-soon-after-an-election` | Its set-up required the missing save, which was the bug. | That requirement is gone. Its reader called that **weaker**: without the fix it passed 6 of 6 runs on a busy machine, where its finder saw 4 of 13 fail. The mutant `SaveCommitTermLate` is the real guard. |
 
+## The steps of `make test`, as a second reader found them
+
+No check is dropped. Each earlier step is still there, and each mutant keeps its seeds and its promise. Every scenario that a mutant maps to is a test itself, and `tests::seeds` names no mutant.
+Only the optional `REQUIRE_FUSE=1` is gone. This was found by reading, and not by running it.
+
 ## Cases of old hashes, shared names and etcd's proxy
 
-These were not wrong. A fix has replaced their expected result by a refusal.
+These were not wrong. A fix has replaced their expected result by a refusal. A second reader found these to be so:
+
+| Test | Verdict |
+|---|---|
+| The six deleted cases | Rightly deleted, since no watch can begin as theirs did. But nothing had a proxy that misses `auth enable`, so `proxy-misses-that-users-are-turned-on` is new. |
+| `old-hash-admits-nobody`, `after_the_upgrade_an_old_hash_makes_no_token…`, the stored cluster of version 0.1 | **Weaker than the promise:** each waited until the tokens were barred. None waits now, and the case has a twin for a rolling upgrade. |
+| `etcdctl-outlasts-its-old-password` | **Empty,** once a cluster left version 10 by itself: its clients logged in after the barring. It now goes through version 11. |
+| `kept-logins-end-as-others-do` | **Weaker:** it no longer had a token from version 0.1. A twin has those again, at version 11. |
+| `with_users_on_a_proxys_watch_gets_the_one_error…` | It required a false "compacted", and is replaced by `the_probe_of_a_proxy_is_cancelled…` and `a_direct_watch_that_looks_like_a_proxys…`. The test with the real proxy expects the proxy's words for its refusal. The outside cases are unchanged. Nobody else has read this. |
+| The others below | As strict as before. |
 
 | Test | What changed |
 |---|---|
