@@ -1036,6 +1036,7 @@ These were not wrong. A fix has replaced their expected result by a refusal. A s
 | `etcdctl-outlasts-its-old-password` | **Empty,** once a cluster left version 10 by itself: its clients logged in after the barring. It now goes through version 11. |
 | `kept-logins-end-as-others-do` | **Weaker:** it no longer had a token from version 0.1. A twin has those again, at version 11. |
 | `with_users_on_a_proxys_watch_gets_the_one_error…` | It required a false "compacted", and is replaced by `the_probe_of_a_proxy_is_cancelled…` and `a_direct_watch_that_looks_like_a_proxys…`. The test with the real proxy expects the proxy's words for its refusal. The outside cases are unchanged. Nobody else has read this. |
+| `a_call_that_arrives_after_its_retry_and_whose_cancellation_is_lost…` | **It had a race.** It took an answer's first headers for its end, so it could look before the late call had written. It now waits for the trailers or a ping. |
 | The others below | As strict as before. |
 
 | Test | What changed |

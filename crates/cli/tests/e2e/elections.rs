@@ -383,10 +383,16 @@ impl Link {
 
     /// Delivers a request and nothing after it, and waits until the node has sent a ping or answered the call.
     async fn deliver(&mut self, request: &[u8]) {
-        const HEADERS: u8 = 1;
-        const PING: u8 = 6;
+        // The first headers of an answer come before the call has done anything.
+        const TRAILERS: [u8; 2] = [1, 5];
+        const PING: [u8; 2] = [6, 0];
         self.far.write_all(request).await.unwrap();
-        while !matches!(read_frame(&mut self.far).await[3], HEADERS | PING) {}
+        loop {
+            let frame = read_frame(&mut self.far).await;
+            if frame[3..5] == TRAILERS || frame[3..5] == PING {
+                return;
+            }
+        }
     }
 }
 
