@@ -184,7 +184,7 @@ the next number.
 | 287 | [A gate for openraft's network](decisions/287-a-gate-for-openrafts-network.md) | A rebooted member asks the others what it may have forgotten. |
 | 300 | [Under the adapters, a move raises the term](decisions/300-a-move-raises-the-term.md) | The original sees that term, and counts as rebooted. |
 | 350 | [A machine remembers its cluster](decisions/350-a-machine-remembers-its-cluster.md) | A record outside the volume exposes a founder's first snapshot, a test cluster's call and a missing volume. |
-| 351 | [A vouch covers the members that it meets](decisions/351-a-vouch-covers-the-members-that-it-meets.md) | A later one needs a second opinion on the clock. Why a restored relaxed leader cannot be noticed. |
+| 351 | [A vouch covers the members that it meets](decisions/351-a-vouch-covers-the-members-that-it-meets.md) | A later one needs a second opinion on the clock. Why the restored relaxed leader is still open. |
 | 325 | [A restarted openraft member takes part on probation](decisions/325-a-restarted-openraft-member-is-on-probation.md) | It needs no answer until it meets the term of a move. |
 | 370 | [A seed refuses what it cannot know](decisions/370-a-seed-refuses-what-it-cannot-know.md) | Keys, leases and users are in quarantine until the operator releases them. |
 | 371 | [A successor's revisions count from its lineage's creation](decisions/371-revisions-count-from-the-lineages-creation.md) | They keep to 14 digits for three years. |
@@ -301,3 +301,4 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on late calls, etcd's proxy and old hashes](runs/attack-on-clients.md) | A false "compacted", a lock for a dead call and a second of forged tokens, all fixed. An old proxy can keep its watches until it is restarted. |
 | [An attack on the changed write path](runs/attack-on-the-write-path.md) | Oddly encoded requests against an older build and etcd, old data, and clients that wait for each answer. |
 | [An attack on the upgrade](runs/attack-on-the-upgrade.md) | Every part of cluster version 12 together, against three old programs. No answer was wrong, but lists were slow and states piled up. |
+| [An attack on the machine's record](runs/attack-on-the-machines-record.md) | Ordinary procedures with damaged or unwritable records, and three claims of impossibility, of which two fell. |

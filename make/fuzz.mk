@@ -1,4 +1,4 @@
-.PHONY: request-fuzz entry-fuzz challenge-fuzz
+.PHONY: request-fuzz entry-fuzz challenge-fuzz record-fuzz
 
 FUZZ_SECONDS ?= 600
 
@@ -14,3 +14,7 @@ entry-fuzz:
 # The messages by which a recovered cluster proves itself outside TLS.
 challenge-fuzz:
 	cd crates/server && cargo fuzz run --sanitizer none challenge -- -max_len=1024 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
+
+# What a machine remembers outside its volume.
+record-fuzz:
+	cd crates/server && cargo fuzz run --sanitizer none record -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)

@@ -6,6 +6,6 @@
 
 **Cause.** A rebooted sole voter [asked the nodes in its settings](a-sole-voter-trusted-an-old-disk.md), and a founder's settings name nobody else.
 
-**Fix.** [Its machine records the members](../decisions/350-a-machine-remembers-its-cluster.md), and it waits while that record is ahead of its disk.
+**Fix.** [Its machine records the members](../decisions/350-a-machine-remembers-its-cluster.md), and it waits while that record is ahead of its disk. The first fix missed a founder that was alone again: `founder-is-alone-again-on-its-first-snapshot`.
 
-**Tests.** `a_founder_that_boots_first_on_its_first_snapshot_sells_nothing_again` on real processes, and the simulator's scenario for the mutant `SoleVoterIgnoresRecord`.
+**Tests.** `a_founder_that_boots_first_on_its_first_snapshot_sells_nothing_again` on real processes, and the simulator's scenarios for the mutants `SoleVoterIgnoresRecord` and `RecordOfOneIsIgnored`.

@@ -15,7 +15,7 @@ Three bugs had one cause: all that a node knew was on its volume or in its setti
 A member records its cluster, its membership's index, the other members' names and addresses, and the source of its mount. It does so only for a membership that its disk has saved, and only while it is confirmed.
 So a record that is ahead of the disk proves a rollback, and an old disk never overwrites it.
 
-- A rebooted sole voter takes no part while the record is ahead and names other members. Those call it and correct it, so it dials nobody.
+- A rebooted sole voter takes no part while the record is ahead. The other members call it and correct it, so it dials nobody. At first a record without other members was ignored, and a founder that was alone again sold slots twice.
 - An empty disk joins a caller that its settings or its record name, or that one of those takes for a member. Name and address must both match.
 - `init` makes no empty cluster on another source than the recorded one.
 

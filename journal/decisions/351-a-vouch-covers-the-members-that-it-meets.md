@@ -1,4 +1,4 @@
-# A vouch covers only the members that the node meets before it has a leader
+# A vouch covers only the members that the node meets until it has met a majority
 
 ## The problem
 
@@ -18,11 +18,12 @@ So B and C sold the slot again. A node that is confirmed by catching up has no s
 If the only members that the node knows are down just when the absent one first returns, the operator must vouch again. The simulator met that in one scenario of 42, in which its last stage switches that member off at once.
 Its check of false alarms now accepts this restart on a machine that was vouched for. A scenario of its own requires that an ordinary return causes no restart and no election.
 
-An image from between the vouch and the first leader is still missed. The node sees the same if the other member simply answers first.
+The first version let a vouch cover every member until the node had a leader, and called an image from before that undetectable. That was wrong: an operator vouches for a node that has met a majority and waits for one more, so the node already knows a clock.
+The vouch now closes once a majority has been met (the mutant `VouchLastsUntilLeader`). Only an image of a node that was vouched for before that is missed. It sees the same if the other member simply answers first.
 
 The model of copies has the search `Restore`, and both it and the simulator catch the mutant `VouchCoversLateMembers`.
 
-## The restored relaxed leader stays
+## The restored relaxed leader is an open bug
 
 A relaxed leader acknowledges a write at index 10, and a power cut takes it from every follower. The leader is restored with its memory, and appends another write there. It wins the election in doubt, and revision 10 names two writes.
 
@@ -36,3 +37,6 @@ The first run needs the entry dropped, and in the second it is the last copy of 
 | Let only the leader acknowledge, so that it knows which entries nobody was told of | That costs a hop for every forwarded write, and a restart of the restored process forgets that knowledge |
 | Propose the tail again, under new revisions | In the twin, a client holds revision 10 for that write |
 | Drop whatever only its author holds, and report it as lost | It is safe, and relaxed mode's bound allows it. But it loses acknowledged writes in plain power cuts, to guard against a restore that the manual advises against |
+
+The last of these keeps every promise and needs no operator, and keeping the entry breaks one. So this is a choice that was left open, and belongs in the known issues.
+The fourth is no worse: `possible_loss` would cover revision 10, and a recovery already gives such a write a new revision. Neither has been built.

@@ -1069,3 +1069,12 @@ These were not wrong. A fix has replaced their expected result by a refusal. A s
 | `upgrade-finds-*` | Nothing may be served, where other slots had to be | As strict |
 | `return-from-a-wrong-donor` | The missed rows must be refused after the comparison, and no longer at once | **Weaker,** since no witness is asked. The gap is that of the guarantees' row on version 11, in which the donor serves those rows too |
 | The deleted cases with a node of 0.1 in a serving cluster | `released-node-cannot-join` shows that there is no such cluster | Nothing is lost |
+
+## Checks beside the machine's record and the bound on a vouch
+
+| Test | Its reader's verdict |
+|---|---|
+| The simulator's check of false alarms accepted any restart as unconfirmed, on a machine that was ever vouched for. | **Weaker.** It now also requires that the vouch is from this boot, and that the node is confirmed and has yet to meet a member. It does not check that no second opinion could be had: a scenario does. |
+| Its healing empties a longer disk that `LongerState` names. | Needed by the new wait, but too wide. That disk must now be damaged, and have no seat in its own membership. |
+| `a_machine_that_is_rolled_back_to_when_it_was_alone_…`, `a_disk_that_was_once_alone_…`, `a_restore_after_an_adoption_…` | As strict. The first two take the record away, so that they test what they did before. |
+| `a_member_that_is_made_from_a_copy_of_another_leaves_its_runtime_file_alone` does not count the record. | As strict for the log's files. |

@@ -49,7 +49,7 @@ pub(crate) fn waiting(
         return Some(Waiting::Forked(name.clone()));
     }
     if cx.leader().is_none() {
-        let (awaited, forgotten) = (sole_voter::awaited(cx), sole_voter::forgotten(cx));
+        let (awaited, record) = (sole_voter::awaited(cx), sole_voter::later_record(cx));
         return Some(match Forecast::new(cx).why_no_leader(cx) {
             waiting @ Waiting::NoMajority { .. } => {
                 let moved =
@@ -59,8 +59,9 @@ pub(crate) fn waiting(
             waiting @ Waiting::DisksGone { .. } => {
                 cx.identity.left_address().map_or(waiting, |own| Waiting::Moved(own.to_owned()))
             }
-            Waiting::Election if !forgotten.is_empty() => {
-                Waiting::WasNotAlone { members: forgotten.into_iter().cloned().collect() }
+            Waiting::Election if record.is_some() => {
+                let members = record.into_iter().flat_map(|it| it.others().cloned()).collect();
+                Waiting::BehindRecord { members }
             }
             Waiting::Election if !awaited.is_empty() && cx.now >= cx.config.listen_ticks => {
                 Waiting::MayNotBeAlone { awaited: awaited.into_iter().cloned().collect() }

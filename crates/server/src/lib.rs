@@ -82,6 +82,7 @@ mod open;
 pub mod peer;
 mod pending;
 mod polling;
+mod record_file;
 mod run;
 mod runtime_thread;
 pub mod seed;

@@ -4,7 +4,6 @@
 //! There is one record for each path of a log. It is kept in a folder that outlasts a reboot, and in the runtime
 //! directory, which serves a node that has no such folder.
 
-use std::ffi::OsStr;
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -12,50 +11,18 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
-use serde::{Deserialize, Serialize};
 use tidemark_replica::MachineRecord;
 use tidemark_task::BackgroundTask;
 
 use crate::config::Config;
-use crate::volume::{MountPoints, Source, Volume};
+use crate::record_file::{Joined, MountPoints, Record, Source};
+use crate::volume::Volume;
 
 /// How soon a record that could not be written is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// How long a node that stops waits for a write. The next start makes it otherwise.
 const STOP_TIME_MAX: Duration = Duration::from_secs(1);
 const REMEDY: &str = "Set XDG_STATE_HOME to a lasting folder outside the data's volume";
-
-/// The contents of one file.
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Record {
-    mount_points: MountPoints,
-    joined: Option<Joined>,
-}
-
-/// What is known once the node has been a member.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Joined {
-    source: Source,
-    cluster: MachineRecord,
-}
-
-impl Record {
-    /// The two mount points, and then JSON, with a zero byte between them. Earlier builds have only the first two.
-    fn encode(&self) -> Vec<u8> {
-        let joined = self.joined.iter().map(|it| serde_json::to_vec(it).expect("it is all JSON"));
-        let paths = self.mount_points.iter().map(|it| it.as_os_str().as_bytes().to_vec());
-        paths.chain(joined).collect::<Vec<_>>().join(&0)
-    }
-
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut fields = bytes.splitn(3, |byte| *byte == 0);
-        let path = |field| PathBuf::from(OsStr::from_bytes(field));
-        let first = fields.next().filter(|it| it.starts_with(b"/"))?;
-        let mount_points = [first, fields.next().unwrap_or(first)].map(path);
-        let joined = fields.next().map(serde_json::from_slice).transpose().ok()?;
-        Some(Self { mount_points, joined })
-    }
-}
 
 /// What a starting node finds in those files.
 pub(crate) struct Recollection {
@@ -348,23 +315,32 @@ mod tests {
         run(machine.on("/srv/a"), None);
         fs::hard_link(file, old).unwrap();
         run(machine.on("/srv/b"), Some(5));
-        assert_eq!(fs::read_to_string(old).unwrap(), "/srv/a\0/srv/a");
+        assert!(fs::read_to_string(old).unwrap().starts_with("/srv/a\0/srv/a\0null\0"));
         assert!(fs::read_to_string(file).unwrap().starts_with("/srv/b\0/srv/b\0{"));
     }
 
     #[test]
-    fn whatever_is_read_from_damaged_bytes_reads_back_the_same() {
+    fn the_files_of_earlier_builds_give_their_mount_points() {
+        for (bytes, tops) in [("/srv", ["/srv"; 2]), ("/\0/srv", ["/", "/srv"])] {
+            let record = Record { mount_points: tops.map(PathBuf::from), joined: None };
+            assert_eq!(Record::decode(bytes.as_bytes()), Some(record));
+        }
+    }
+
+    #[test]
+    fn no_cluster_is_taken_from_damaged_bytes() {
         let source =
             Source { folder: Some("/a \"b\"".into()), kind: Some(1), file_system: Some(u64::MAX) };
         let joined = Some(Joined { source, cluster: cluster(5) });
         let record = Record { mount_points: ["/", "/srv"].map(PathBuf::from), joined };
-        assert_eq!(Record::decode(&record.encode()).as_ref(), Some(&record));
+        let sound = record.encode();
+        assert_eq!(Record::decode(&sound).as_ref(), Some(&record));
         for seed in 0..10_000 {
-            let (mut rng, mut bytes) = (fastrand::Rng::with_seed(seed), record.encode());
-            let at = rng.usize(..bytes.len());
-            bytes[at] = rng.u8(..);
-            bytes.truncate(rng.usize(..2 * bytes.len()));
-            let Some(read) = Record::decode(&bytes) else { continue };
+            let (mut rng, mut bytes) = (fastrand::Rng::with_seed(seed), sound.clone());
+            bytes[rng.usize(..sound.len())] = rng.u8(..);
+            bytes.truncate(rng.usize(..2 * sound.len()));
+            let Some(read) = Record::decode(&bytes).filter(|_| bytes != sound) else { continue };
+            assert_eq!(read.joined, None, "seed {seed}");
             assert_eq!(Record::decode(&read.encode()), Some(read), "seed {seed}");
         }
     }

@@ -5,25 +5,10 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-
-use serde::{Deserialize, Serialize};
+use std::path::Path;
 
 use crate::mounts;
-
-/// The tops of a folder's file system and of its mount. Only the second shows a bind mount within one file system.
-pub(crate) type MountPoints = [PathBuf; 2];
-
-/// What a mount shows. It has no device number, since those change when a machine reboots.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Source {
-    /// The folder, as a path within its file system, if the system tells it.
-    pub folder: Option<String>,
-    /// The kind of that file system, as Linux numbers them.
-    pub kind: Option<u32>,
-    /// Identifies that file system for as long as it exists, if anything does.
-    pub file_system: Option<u64>,
-}
+use crate::record_file::{MountPoints, Source};
 
 impl Source {
     /// What is unknown on either side is no difference.
@@ -92,6 +77,8 @@ fn kind_of(top: &Path) -> Option<u32> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::PathBuf;
+
     use super::*;
 
     #[test]

@@ -25,6 +25,8 @@ pub enum Mutant {
     VouchForAnyProcess,
     /// It also covers the members that a node first meets after it has committed.
     VouchCoversLateMembers,
+    /// It covers every member until the node has committed, although it has met a majority.
+    VouchLastsUntilLeader,
 }
 
 /// What is done with the disks.
@@ -110,7 +112,7 @@ struct Machine {
 struct Clocks {
     /// A bit for each machine that it has met in this boot.
     met: u8,
-    /// Present if the operator has confirmed it. It says whether it has committed since.
+    /// Present if the operator has confirmed it. It says whether it has met a majority.
     has_used_vouch: Option<bool>,
     /// Those of them that it last met before it was restored, and whose clocks show that.
     witnesses: u8,
@@ -189,6 +191,7 @@ impl Cluster {
             bits & clocks.witnesses != 0
         };
         clocks.met |= bits;
+        clocks.has_used_vouch = clocks.has_used_vouch.map(|it| it || self.uses_vouch(*clocks));
         if may_have_lost_time {
             *clocks = Clocks::default();
             machine.process = Some(Process::default());
@@ -197,10 +200,15 @@ impl Cluster {
         Some(())
     }
 
-    /// An image from between a vouch and its first commit is beyond any rule. It sees the same if the vouch came later.
+    /// Of three, any other machine makes a majority.
+    fn uses_vouch(self, clocks: Clocks) -> bool {
+        clocks.met != 0 && !self.has(Mutant::VouchLastsUntilLeader)
+    }
+
+    /// An image of a machine that was vouched for and has met nobody is beyond any rule. It sees the same if the vouch came later.
     fn take_image(state: &mut State) -> Option<()> {
         let image = state.machines[0].filter(|it| it.process.is_some() && it.is_confirmed)?;
-        let clocks = image.clocks.filter(|it| it.has_used_vouch != Some(false))?;
+        let clocks = image.clocks.filter(|it| it.has_used_vouch.is_none() || it.met != 0)?;
         let clocks = Some(Clocks { witnesses: clocks.met, ..clocks });
         state
             .snapshot
@@ -356,7 +364,7 @@ impl Model for Cluster {
             let is_due = |it: Process| it.is_vouched_for && (needs_no_wait || it.has_run_for_lease);
             if machine.process.is_some_and(is_due) {
                 if let Some(clocks) = machine.clocks.as_mut().filter(|_| !machine.is_confirmed) {
-                    clocks.has_used_vouch = Some(false);
+                    clocks.has_used_vouch = Some(self.uses_vouch(*clocks));
                 }
                 confirm(machine);
             }

@@ -21,6 +21,8 @@ const STAGED: [Member; 2] = [('S', 4), ('B', 5)];
 pub enum Mutant {
     /// A rebooted sole voter serves although its machine has recorded a later membership.
     SoleVoterIgnoresRecord,
+    /// It does so if that membership has no other member.
+    RecordOfOneIsIgnored,
     /// A machine records the membership of a disk that may be an old copy.
     RecordUnconfirmed,
     /// A machine records a membership before its disk has saved it.
@@ -36,7 +38,7 @@ pub enum Mutant {
 /// A broken promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Violation {
-    /// The founder serves alone from an old disk, after its machine has recorded that it was not alone.
+    /// The founder serves alone from an old disk, after its machine has recorded a later membership.
     SoldTwice,
     /// An empty disk joins the test cluster, on a machine that has a record.
     Captured,
@@ -126,7 +128,8 @@ impl Founder {
     }
 
     fn waits_for_forgotten(self, state: &State, ours: Membership) -> bool {
-        let is_later = |it: Membership| it.index > ours.index && it.others != 0;
+        let counts = |it: Membership| it.others != 0 || !self.has(Mutant::RecordOfOneIsIgnored);
+        let is_later = |it: Membership| it.index > ours.index && counts(it);
         !state.is_confirmed
             && state.record.is_some_and(is_later)
             && !self.has(Mutant::SoleVoterIgnoresRecord)
@@ -157,9 +160,8 @@ impl Founder {
         } else if self.waits_for_forgotten(state, ours) {
             return None;
         } else if ours != state.latest {
-            // No rule can help a machine that has never recorded another member, or is alone again.
-            let recorded = state.latest_recorded;
-            (recorded.index > ours.index && recorded.others != 0).then_some(())?;
+            // No rule can help a machine that has recorded no later membership.
+            (state.latest_recorded.index > ours.index).then_some(())?;
             state.violation = Some(Violation::SoldTwice);
         }
         state.is_confirmed = true;

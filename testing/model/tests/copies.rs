@@ -20,6 +20,7 @@ fn every_mutant_is_caught() {
         (Scenario::Move, Mutant::StartEndsLease),
         (Scenario::Rollback, Mutant::VouchForAnyProcess),
         (Scenario::Restore, Mutant::VouchCoversLateMembers),
+        (Scenario::Restore, Mutant::VouchLastsUntilLeader),
     ] {
         assert!(search(scenario, Some(mutant)).violation.is_some(), "{mutant:?} breaks nothing");
     }

@@ -13,6 +13,7 @@ fn a_founder_neither_sells_twice_nor_joins_a_test_cluster_nor_needs_an_operator(
 fn every_mutant_is_caught() {
     for (mutant, violation) in [
         (Mutant::SoleVoterIgnoresRecord, Violation::SoldTwice),
+        (Mutant::RecordOfOneIsIgnored, Violation::SoldTwice),
         (Mutant::RecordUnconfirmed, Violation::SoldTwice),
         (Mutant::RecordUnsaved, Violation::NeedsOperator),
         (Mutant::JoinUnopposedCaller, Violation::Captured),

@@ -2,15 +2,17 @@
 
 import os
 import signal
+from pathlib import Path
 
 from cases import case
-from rig import Rig, grow, never_forgets, sell, serving, start, still_shows, stop
+from rig import Rig, control, grow, never_forgets, remove, sell, serving, start, still_shows, stop, until
 
 
-@case("founder-boots-first-on-its-first-snapshot")
-def founder_boots_first(rig: Rig) -> str:
+@case("founder-is-alone-again-on-its-first-snapshot", shrinks=True)
+@case("founder-boots-first-on-its-first-snapshot", shrinks=False)
+def founder_boots_first(rig: Rig, shrinks: bool) -> str:
     """A founds a cluster alone, which grows to five. After a power cut, A boots first, on a snapshot of its volume from when it was alone
-    (disarmed: on its own disk). It must show no sold slot as free, and must rejoin once the others are back."""
+    (disarmed: on its own disk). It must show no sold slot as free, and must rejoin once the others are back, unless they have been removed."""
     [a] = nodes = rig.cluster(1)
     a.stop(signal.SIGTERM)
     old = {path: path.read_bytes() for path in a.dir.rglob("*") if path.is_file()}
@@ -20,6 +22,11 @@ def founder_boots_first(rig: Rig) -> str:
     serving(start([a]))
     grow(rig, nodes, 5)
     sold = sell(a, 20)
+    if shrinks:
+        for n in nodes[1:]:
+            remove(n, a)
+        records = Path(os.environ["XDG_STATE_HOME"], "tidemark")
+        control(until(lambda: any(b'"others":{}' in it.read_bytes() for it in records.glob("volume-*")), 20), "no record")
     stop(nodes)
     for n in nodes:
         n.power_off()
@@ -32,6 +39,7 @@ def founder_boots_first(rig: Rig) -> str:
             path.write_bytes(data)
     never_forgets(start([a]), sold, 10)
     words = a.says()
-    start(nodes[1:])
-    still_shows(nodes, sold)
+    if not shrinks:
+        start(nodes[1:])
+        still_shows(nodes, sold)
     return words

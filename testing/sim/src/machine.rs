@@ -66,7 +66,7 @@ pub struct Machine {
     pub is_from_image: bool,
     /// A scenario has made the checks forget a part of its history, so it may be exposed or halt.
     pub was_restored: bool,
-    /// The operator has vouched for it, so a member that was away then may make it count as rebooted.
+    /// The operator has vouched for it in this boot, so a member that it has yet to meet may make it count as rebooted.
     pub was_vouched_for: bool,
     /// While the machine is down, a rehearsal answers at its address.
     pub rehearsal: Option<SeededNode>,

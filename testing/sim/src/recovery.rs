@@ -227,16 +227,21 @@ pub fn adopt_waiting_nodes(world: &mut World, machines: &[usize]) -> Checked {
         let has_its_id =
             world.cluster().replica(machine).is_some_and(|it| it.identity().has_joined);
         if has_its_id && machines.iter().any(names_it) && !world.disks[machine].is_rolled_back() {
-            match world.cluster().replica(machine).map(tidemark_replica::Replica::process) {
-                Some(process) if world.plan.seed % 2 == 1 => {
-                    world.machines[machine].was_vouched_for = true;
-                    world.call(machine, tidemark_core::Operation::Vouch(process));
-                }
-                _ => adopt(world, machine)?,
+            if world.plan.seed % 2 == 1 {
+                vouch(world, machine);
+            } else {
+                adopt(world, machine)?;
             }
         }
     }
     Ok(())
+}
+
+/// Runs `tidemark vouch` for a running node.
+pub fn vouch(world: &mut World, machine: usize) {
+    let process = world.cluster().replica(machine).expect("it runs").process();
+    world.machines[machine].was_vouched_for = true;
+    world.call(machine, tidemark_core::Operation::Vouch(process));
 }
 
 /// Stops a node, runs `tidemark recover --adopt` on it, and starts it again.

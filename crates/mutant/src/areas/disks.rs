@@ -65,6 +65,8 @@ macro_rules! disks {
             LongerStateIsGone,
             /// The operator's word also covers the members that a node first meets long afterwards.
             VouchCoversLateMembers,
+            /// It covers every member until the node has a leader, although it has met a majority.
+            VouchLastsUntilLeader,
             /// A rebooted node is confirmed by voters that would forget its start in a crash.
             ConfirmByUnsavedWitness,
             /// An empty disk comes back under the id of the one that it replaces.

@@ -15,6 +15,8 @@ macro_rules! members {
             EmptyDiskIgnoresRecord,
             /// A rebooted sole voter serves although its machine has recorded a later membership.
             SoleVoterIgnoresRecord,
+            /// It does so if that membership has no other member.
+            RecordOfOneIsIgnored,
             /// A machine records the membership of a disk that may be an old copy.
             RecordUnconfirmed,
             /// A machine records a membership before its disk has saved it.

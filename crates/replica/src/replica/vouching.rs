@@ -31,11 +31,13 @@ impl Replica {
         if self.confirmed_in_seconds() == Some(0) && !self.cx.has_withdrawn() {
             tracing::info!("confirmed: the operator has vouched for this disk");
             self.confirm(Some(Vouch::Given));
+            self.note_use_of_vouch();
         }
     }
 
     pub(super) fn note_use_of_vouch(&mut self) {
-        if self.cx.leader().is_some() && self.cx.identity.clocks.note_leader() {
+        if self.cx.identity.clocks.is_vouch_unused() && vouching::has_met_majority(&self.cx) {
+            self.cx.identity.clocks.note_majority();
             self.cx.request_save(Urgency::Prompt);
         }
     }
@@ -51,7 +53,7 @@ impl Replica {
     pub(super) fn advice_on_vouching(&self, waiting: &Waiting) -> String {
         match waiting {
             Waiting::Unconfirmed { rebooted, .. } if rebooted.contains(&self.cx.config.name) => {}
-            Waiting::MayNotBeAlone { .. } | Waiting::WasNotAlone { .. } => {}
+            Waiting::MayNotBeAlone { .. } | Waiting::BehindRecord { .. } => {}
             _ => return String::new(),
         }
         if self.is_vouched_for {

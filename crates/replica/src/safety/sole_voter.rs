@@ -24,19 +24,20 @@ fn is_unconfirmed_sole_voter(cx: &Context) -> bool {
 
 /// Whether this node may take part, as far as the rules for a sole voter go.
 pub(crate) fn has_asked_everybody(cx: &Context) -> bool {
-    awaited(cx).is_empty() && forgotten(cx).is_empty()
+    awaited(cx).is_empty() && later_record(cx).is_none()
 }
 
-/// The other members of a later membership that the machine of an unconfirmed sole voter has recorded. Its disk is
-/// then an old copy, and it takes no part until they have corrected it or the operator has vouched for it.
+/// A later membership that the machine of an unconfirmed sole voter has recorded. Its disk is then an old copy,
+/// and it takes no part until the other members have corrected it or the operator has vouched for it.
 ///
 /// A founds a cluster alone, which grows to five, and A keeps its settings. The power fails, and A boots first,
 /// on a snapshot from when it was alone. Neither that disk nor those settings name anybody whom it could ask.
-pub(crate) fn forgotten(cx: &Context) -> Vec<&Name> {
-    mutant!(SoleVoterIgnoresRecord => return Vec::new());
-    let is_later = |it: &&MachineRecord| it.is_ahead_of(cx.membership());
-    let record = cx.config.record.as_ref().filter(|_| is_unconfirmed_sole_voter(cx));
-    record.filter(is_later).into_iter().flat_map(MachineRecord::others).collect()
+/// The disk is just as old if the cluster has since shrunk to A again.
+pub(crate) fn later_record(cx: &Context) -> Option<&MachineRecord> {
+    mutant!(SoleVoterIgnoresRecord => return None);
+    let record = cx.config.record.as_ref().filter(|_| is_unconfirmed_sole_voter(cx))?;
+    mutant!(RecordOfOneIsIgnored => if record.others().next().is_none() { return None });
+    record.is_ahead_of(cx.membership()).then_some(record)
 }
 
 /// What the machine must record now. Only a confirmed member's saved membership replaces the record.
@@ -133,9 +134,10 @@ mod tests {
     }
 
     #[test]
-    fn only_a_later_record_with_other_members_holds_up_a_sole_voter() {
-        assert_eq!(forgotten(&rebooted(3, 9)), [&name(1), &name(2)]);
-        assert!(has_asked_everybody(&rebooted(1, 9)), "it has always been alone");
+    fn only_a_later_record_holds_up_a_sole_voter() {
+        assert!(later_record(&rebooted(3, 9)).unwrap().others().eq([&name(1), &name(2)]));
+        assert!(!has_asked_everybody(&rebooted(1, 9)), "it is alone again");
+        assert!(has_asked_everybody(&rebooted(1, 0)), "it has always been alone");
         assert!(has_asked_everybody(&rebooted(3, 0)), "the record lags behind a removal");
     }
 

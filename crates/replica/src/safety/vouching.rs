@@ -15,6 +15,7 @@ use tidemark_mutant::mutant;
 use crate::node::context::Context;
 use crate::saved::host::{Host, HostBoot};
 use crate::saved::identity::Identity;
+use crate::saved::membership::Member;
 
 /// How long after its process last ran a runtime directory confirms a disk.
 pub const RUNTIME_LEASE: Duration = Duration::from_mins(5);
@@ -46,6 +47,17 @@ pub(crate) fn age_needed(identity: &Identity, host: Host) -> Duration {
 pub(crate) fn time_left(cx: &Context) -> Duration {
     let age = Duration::from_millis(cx.reading().age_millis);
     age_needed(&cx.identity, cx.config.host).saturating_sub(age)
+}
+
+/// Whether a node has met enough voters in this boot to commit with them. The operator's word covers no others.
+///
+/// C reboots, meets A, and is vouched for while B is away. A and C sell a slot, A fails, and C is restored with its
+/// memory to just after the vouch. If that still covered B, whose clock C has never seen, the two would sell the slot again.
+pub(crate) fn has_met_majority(cx: &Context) -> bool {
+    mutant!(VouchLastsUntilLeader => return cx.leader().is_some());
+    let has_met = |it: &&Member| it.disk == cx.disk() || cx.identity.has_met(it.disk);
+    let met = cx.membership().voters().filter(has_met).count();
+    cx.leader().is_some() || met >= cx.membership().majority()
 }
 
 /// The operator's word holds only for the process that it names.

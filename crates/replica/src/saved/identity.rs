@@ -199,6 +199,11 @@ impl Default for RecordedVersions {
 }
 
 impl Identity {
+    /// Whether this machine has compared that member's clock with its own since it booted.
+    pub fn has_met(&self, member: DiskId) -> bool {
+        self.clocks.has_met(member)
+    }
+
     /// The identity of a disk that belongs to no cluster yet.
     pub fn blank(name: Name, disk: DiskId, used: bool) -> Self {
         Self {

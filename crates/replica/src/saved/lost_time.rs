@@ -112,7 +112,7 @@ pub(crate) enum Drift {
 pub(crate) enum Vouch {
     /// It covers whichever members the node meets.
     Given,
-    /// The node has had a leader since, and may have acknowledged writes.
+    /// The node has met a majority in this boot, with which it may acknowledge writes.
     Used,
 }
 
@@ -153,13 +153,18 @@ impl Clocks {
         self.vouch = vouch;
     }
 
-    /// The node has a leader. Returns whether that must be saved.
-    pub fn note_leader(&mut self) -> bool {
-        let is_first = self.vouch == Some(Vouch::Given);
-        if is_first {
-            self.vouch = Some(Vouch::Used);
-        }
-        is_first
+    /// Whether that member's clock has been compared in this boot.
+    pub fn has_met(&self, member: DiskId) -> bool {
+        self.members.contains_key(&member)
+    }
+
+    pub fn is_vouch_unused(&self) -> bool {
+        self.vouch == Some(Vouch::Given)
+    }
+
+    /// The node has met a majority, so a vouch covers no further member.
+    pub fn note_majority(&mut self) {
+        self.vouch = self.vouch.and(Some(Vouch::Used));
     }
 
     pub fn keep_only(&mut self, membership: &Membership) {
@@ -216,7 +221,7 @@ impl Clocks {
         self.await_second_opinion(since, now, Drift::Unexplained(gained))
     }
 
-    /// The operator's word covers only the members that a node meets before it has a leader. Any other counts
+    /// The operator's word covers only the members that a node meets until it has met a majority. Any other counts
     /// once a member whose clock it knows has shown that this machine has lost no time.
     ///
     /// B is away while C reboots and is vouched for. A and C sell a slot, A fails, and C is restored to before the
@@ -225,7 +230,7 @@ impl Clocks {
     /// A node that was confirmed by catching up has met more than a majority, so one of those is in every quorum.
     pub fn judge_late_member(&mut self, member: DiskId, now: u64) -> Drift {
         mutant!(VouchCoversLateMembers => return Drift::Harmless);
-        if self.vouch != Some(Vouch::Used) || self.members.contains_key(&member) {
+        if self.vouch != Some(Vouch::Used) || self.has_met(member) {
             return Drift::Harmless;
         }
         // A second opinion says nothing of a restore that comes after it.
@@ -339,7 +344,9 @@ mod tests {
         let (mut clocks, late) = (compared(), DiskId(2));
         clocks.note_confirmed(Some(Vouch::Given));
         assert_eq!(clocks.judge_late_member(late, 200), Drift::Harmless);
-        assert!(clocks.note_leader() && !clocks.note_leader());
+        assert!(clocks.is_vouch_unused());
+        clocks.note_majority();
+        assert!(!clocks.is_vouch_unused());
         assert_eq!(clocks.judge_late_member(PEER.0, 200), Drift::Harmless);
         assert_eq!(clocks.judge_late_member(late, 200), Drift::Suspect);
         clocks.compare(PEER, at(5300), Some(300), 300);

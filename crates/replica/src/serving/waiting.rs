@@ -81,7 +81,7 @@ pub enum Waiting {
         awaited: Vec<Name>,
     },
     /// It is the only voter and has rebooted, but its machine has recorded a later membership.
-    WasNotAlone {
+    BehindRecord {
         /// The other members in that record.
         members: Vec<Name>,
     },
@@ -306,7 +306,12 @@ impl fmt::Display for Waiting {
                  is its latest disk, you can run `tidemark vouch` instead",
                 awaited.join(", ")
             ),
-            Self::WasNotAlone { members } => write!(
+            Self::BehindRecord { members } if members.is_empty() => f.write_str(
+                "this disk is an old copy: this machine has recorded a later state of its cluster of \
+                 one. Put its latest disk back, or restore a backup. Only if you mean to give up every \
+                 later write, and to use their revisions again, run `tidemark vouch` instead",
+            ),
+            Self::BehindRecord { members } => write!(
                 f,
                 "this disk is an old copy: it says that this node is the only voter, but this machine \
                  has since been in a cluster with {}. Start them, and this node rejoins, or put its \

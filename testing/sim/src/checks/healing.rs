@@ -299,17 +299,18 @@ fn copy_that_is_awaited(world: &World) -> Option<usize> {
         return None;
     }
     let longest = cluster.processes().filter(|it| is_voter(it)).map(|it| it.last).max();
-    let is_named = |copy: &Process| {
-        let words = [Waiting::LongerCopy, Waiting::LongerState].map(|it| it(name_of(copy.machine)));
-        cluster
-            .processes()
-            .any(|it| it.core.replica().waiting().is_some_and(|it| words.contains(&it)))
+    let is_said = |words: Waiting| {
+        cluster.processes().any(|it| it.core.replica().waiting().as_ref() == Some(&words))
     };
-    let mut copies = cluster.processes().filter(|it| {
-        let disk = &cluster.disks[it.machine];
-        disk.is_damaged() || disk.is_rolled_back() || disk.may_be_taken_for_a_copy()
-    });
-    copies.find(|it| Some(it.last) > longest && is_named(it)).map(|it| it.machine)
+    let is_rightly_named = |it: &Process| {
+        let (disk, identity) = (&cluster.disks[it.machine], it.core.replica().identity());
+        let may_be_copy = disk.is_rolled_back() || disk.may_be_taken_for_a_copy();
+        let has_lost_id = disk.is_damaged() && identity.membership.member(identity.disk).is_none();
+        (may_be_copy && is_said(Waiting::LongerCopy(name_of(it.machine))))
+            || (has_lost_id && is_said(Waiting::LongerState(name_of(it.machine))))
+    };
+    let mut longer = cluster.processes().filter(|it| Some(it.last) > longest);
+    longer.find(|it| is_rightly_named(it)).map(|it| it.machine)
 }
 
 fn is_voter(process: &Process) -> bool {
@@ -433,7 +434,7 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
             | Waiting::PossibleLoss
             | Waiting::Unconfirmed { .. }
             | Waiting::MayNotBeAlone { .. }
-            | Waiting::WasNotAlone { .. }
+            | Waiting::BehindRecord { .. }
             | Waiting::Orphaned
             | Waiting::NeedsInit { .. },
         ) if cluster.leader().is_none() => true,

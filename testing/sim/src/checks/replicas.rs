@@ -189,8 +189,11 @@ impl ReplicaChecker<'_> {
             return Ok(());
         }
         if rejoin == Rejoin::Unconfirmed {
-            let has_cause = self.machines[machine].lost_time >= LOST_TIME_MIN
-                || self.machines[machine].was_vouched_for;
+            let is_unmet = |it: &Member| it.disk != identity.disk && !identity.has_met(it.disk);
+            let outlives_vouch = self.machines[machine].was_vouched_for
+                && identity.doubt.is_confirmed()
+                && identity.membership.members.iter().any(is_unmet);
+            let has_cause = self.machines[machine].lost_time >= LOST_TIME_MIN || outlives_vouch;
             require!(has_cause, NoFalseAlarm, "n{machine} says that it has lost time");
             self.coverage.hit(machine, CoverageMark::LostTime);
             return Ok(());

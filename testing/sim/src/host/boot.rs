@@ -320,6 +320,7 @@ impl World {
         it.incarnation += 1;
         it.paused_until = 0;
         if how == Stop::PowerLoss {
+            it.was_vouched_for = false;
             self.history.note_possible_loss(machine, now);
             self.coverage.hit(machine, CoverageMark::PowerLost);
             return Ok(());

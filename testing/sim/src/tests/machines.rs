@@ -7,7 +7,7 @@ use tidemark_replica::Waiting;
 
 use super::doubt::catches;
 use super::recovery::repeat_until_voters;
-use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals};
+use super::scenario::{A_WHILE, LONG, Scenario, breaks, heals, heals_or_awaits_operator};
 use super::staging::{last_status, require_disbelief};
 use crate::agenda::TICK;
 use crate::disks::DiskFault;
@@ -39,13 +39,32 @@ pub fn a_founder_that_boots_first_on_its_first_snapshot_waits_for_the_members_on
         world.restart(&[0], Stop::PowerLoss, &[])?;
         world.run_for(2 * A_WHILE)?;
         let members = [1, 2].map(name_of).into();
-        assert_eq!(world.node(0).waiting(), Some(Waiting::WasNotAlone { members }));
+        assert_eq!(world.node(0).waiting(), Some(Waiting::BehindRecord { members }));
         Ok(())
     };
     let plan = Plan::plain(Strict, 1);
     catches(Mutant::SoleVoterIgnoresRecord, Promise::Durability, &plan, scenario);
     breaks(Promise::Durability, Mutant::RecordUnconfirmed, &plan, scenario);
     heals(&Plan::plain(Relaxed, 1), scenario);
+}
+
+#[test]
+pub fn a_founder_that_is_alone_again_serves_nothing_from_its_first_snapshot() {
+    let scenario: Scenario = |world| {
+        grow_from_one(world)?;
+        for machine in [2, 1] {
+            repeat_until_voters(world, Fault::Remove { machine }, machine)?;
+        }
+        world.run_for(A_WHILE)?;
+        world.switch_off(&[1, 2])?;
+        world.roll_back_unspared(&[0])?;
+        world.run_for(2 * A_WHILE)?;
+        assert_eq!(world.node(0).waiting(), Some(Waiting::BehindRecord { members: Vec::new() }));
+        Ok(())
+    };
+    let plan = Plan::plain(Strict, 1);
+    heals_or_awaits_operator(&plan, scenario);
+    breaks(Promise::Durability, Mutant::RecordOfOneIsIgnored, &plan, scenario);
 }
 
 #[test]
@@ -72,7 +91,7 @@ pub fn a_power_cut_leaves_no_disk_behind_its_machines_record() {
         world.switch_off(&[0])?;
         world.machines[0].io.hang(Io::Log, 0);
         world.restart(&[0], Stop::PowerLoss, &[])?;
-        let is_behind = matches!(world.node(0).waiting(), Some(Waiting::WasNotAlone { .. }));
+        let is_behind = matches!(world.node(0).waiting(), Some(Waiting::BehindRecord { .. }));
         require!(!is_behind, Liveness, "a sound disk is taken for an old copy");
         Ok(())
     });

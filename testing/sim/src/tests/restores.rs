@@ -608,6 +608,33 @@ pub fn a_restore_after_an_adoption_loses_no_write_beside_a_member_that_it_has_ne
 }
 
 #[test]
+pub fn a_restore_to_between_a_vouch_and_the_first_leader_loses_no_write() {
+    catches(Mutant::VouchLastsUntilLeader, Promise::OneLeader, &Plan::plain(Strict, 3), |world| {
+        let ([holder, restored, away], mut images) = world.rest_and_take_images::<3>()?;
+        for world in [&mut *world, &mut images] {
+            world.isolate(&[away]);
+            world.restart(&[restored], Stop::PowerLoss, &[])?;
+            world.run_for(A_WHILE)?;
+            world.isolate(&[holder]);
+            world.run_for(A_WHILE)?;
+            crate::recovery::vouch(world, restored);
+            world.run_for(A_WHILE)?;
+        }
+        world.isolate_only(&[away]);
+        world.await_service(holder)?;
+        world.write(holder, 3)?;
+        world.switch_off(&[holder])?;
+        world.restore(restored, &mut images)?;
+        // The image is from before the election.
+        let id = world.node(restored).identity().disk;
+        world.votes.forget(id);
+        world.isolate_only(&[]);
+        world.run_for(3 * A_WHILE)?;
+        bring_back(world, holder)
+    });
+}
+
+#[test]
 fn a_member_that_was_away_during_an_adoption_returns_without_a_restart_or_an_election() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [holder, adopted, away] = adopt_while_one_is_away(world)?;

@@ -236,6 +236,7 @@ fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
     (0..12).try_for_each(run).unwrap();
 }
 
+/// An open bug, since the election could give that entry up and report it.
 /// All see the same if the leader was only paused, and the second write was its first. The followers may then have
 /// acknowledged that one, as in `a_relaxed_leader_keeps_a_write_that_only_its_followers_knew_to_be_committed`.
 #[test]

@@ -13,6 +13,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ConfirmWithoutThird => old_disks::a_deposed_leader_of_two_commits_nothing_without_the_third_that_they_have_promoted,
         Mutant::LongerCopyIsGone => reboots::a_relaxed_cluster_gives_up_no_write_that_a_moved_directory_holds,
         Mutant::LongerStateIsGone => reboots::a_relaxed_cluster_gives_up_no_write_whose_holder_has_lost_only_its_log,
+        Mutant::VouchLastsUntilLeader => restores::a_restore_to_between_a_vouch_and_the_first_leader_loses_no_write,
         Mutant::VouchCoversLateMembers => restores::a_restore_after_an_adoption_loses_no_write_beside_a_member_that_it_has_never_met,
         Mutant::ConfirmByUnsavedWitness => reboots::a_voter_whose_log_hangs_helps_to_confirm_nobody,
         Mutant::KeepOutlivedOpen => reboots::a_late_message_from_before_a_rollback_strands_no_member,

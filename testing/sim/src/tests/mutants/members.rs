@@ -15,6 +15,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::JoinUnopposedCaller => machines::an_empty_disk_joins_no_test_cluster_while_its_own_is_down,
         Mutant::EmptyDiskIgnoresRecord => machines::a_founder_with_its_first_settings_rejoins_on_a_new_disk_or_a_new_machine,
         Mutant::SoleVoterIgnoresRecord | Mutant::RecordUnconfirmed => machines::a_founder_that_boots_first_on_its_first_snapshot_waits_for_the_members_on_record,
+        Mutant::RecordOfOneIsIgnored => machines::a_founder_that_is_alone_again_serves_nothing_from_its_first_snapshot,
         Mutant::RecordUnsaved => machines::a_power_cut_leaves_no_disk_behind_its_machines_record,
         Mutant::EmptyDiskIgnoresSoleVoter => recovery::a_rebooted_sole_voter_hears_a_removed_node_that_runs_on_an_empty_disk,
         Mutant::NoAckWindow => doubt::voids_cover_every_lost_index_however_slow_the_fsyncs_were,
