@@ -4,7 +4,7 @@ import re
 import time
 
 from etcd import encode
-from rig import background, control, endpoints, insist, until
+from rig import background, churn, control, endpoints, insist, until
 
 from cases import case
 
@@ -18,7 +18,7 @@ CANNOT_READ = r".*(?:A newer release|it has version|cannot be decoded|malformed|
 
 
 class Stages(AllFeatures):
-    is_finished = False
+    is_finished, rate = False, int(os.environ.get("UPGRADE_RATE", 1000))
 
     def start_clients(self, *options):
         super().start_clients(*options)
@@ -60,7 +60,10 @@ class Stages(AllFeatures):
         with self.change("kill", n):
             n.stop()
         last = max(it.status().get("committed_index", 0) for it in others)
-        control(until(lambda: all(it.has_trimmed(last + 1) for it in others), HEALING_LIMIT), "the logs are not trimmed")
+        def are_trimmed():
+            churn(others[0], 2 if self.rate <= 5000 else 32)  # the load alone may take too long
+            return all(it.has_trimmed(last + 1) for it in others)
+        control(until(are_trimmed, HEALING_LIMIT), "the logs are not trimmed")
         self.heal()
 
     def strike(self, leader, victim):
@@ -114,7 +117,7 @@ def staged_upgrade(rig):
     the log and gets a new disk, and the leader is killed. No program may meet bytes that it cannot read, every answer must be right,
     and all five must end with the same rows."""
     old, new = programs(rig)
-    rate = int(os.environ.get("UPGRADE_RATE", 1000))
+    rate = Stages.rate
     sizes = dict(segment_size=None, log_retain="256MiB") if rate > 5000 else dict(segment_size="2MiB", log_retain="4MiB")
     run = Stages(rig, 5, "strict", megabytes=None, background_rate=None, election_timeout=None, **sizes)
     for n in run.nodes:
@@ -122,7 +125,7 @@ def staged_upgrade(rig):
         n.resize(2000 + rate // 20)
 
     def keep_loading():
-        while until(lambda: run.benches[-1][1].poll() is not None, 60) and run.is_loaded:
+        while run.benches[-1][1].wait() is not None and run.is_loaded:
             run.bench(run.nodes, 20, load)
 
     def upgrade():
