@@ -43,6 +43,7 @@ The doubt is also wider than an expiry. A revocation has the same effects, and a
 | A stream with other leases | It goes on, as after a denial | Go's client renews all its leases on one stream, and would lose them all |
 | Who is admitted | The user named root, and the operator | The role `root` may be the very right that was revoked, and could release itself |
 | A cluster whose only user is root | No quarantine | It would refuse nobody |
+| The leases of users who are locked out | They count as renewed, and the release restarts them. One that root has since granted or renewed is marked, and runs | At first they all ran, so a slow operator lost every hold. Stopping the clock would keep root's own leases from ending |
 | Consent | No new flag | `recover --accept-loss` must keep working, and nothing more is lost |
 | The row's size | Keys of ended leases take at most 1,024 spans and 128 KiB, by joining neighbours. Over 8,192 leases count as all | Every node holds the row in memory |
 
@@ -51,7 +52,6 @@ The ended leases are a record of the seed's state, written no later than the ent
 ## What remains
 
 - A seed that *lacks* a committed expiry gives the old holder its lock back. That is a lost write, which `possible_loss` covers. It could be any lease of any seed.
-- A lost `auth enable` leaves the cluster open, and a lost change of root's password admits the old one. Refusing those would make every seed need a release, and a credential from outside it.
-- Leases run while their holders are locked out. Stopping the clock would keep root's own leases from ending.
+- A lost `auth enable` leaves the cluster open, and a lost change of root's password admits the old one. Refusing those would make every seed need a release, and a credential from outside it. The runbook has the operator repeat them before clients come.
 
 **Tests replaced.** `a_lease_without_keys_outlasts_any_bad_block` was expected to fail. `no_bad_block_makes_a_lease_without_keys_pass_for_expired` requires the lease's whole TTL or `DATA_LOSS`. The two cases `recovery-keeps-an-*` now also accept `DATA_LOSS` for all of a read, a claim and a renewal.

@@ -57,6 +57,10 @@ impl Applying {
         self.recent.note_policy(index, policy);
     }
 
+    pub fn are_users_locked_out(&self) -> bool {
+        self.recent.policy().is_some_and(|it| it.quarantine().has_users())
+    }
+
     pub fn note_stored(&mut self, index: Index) {
         self.recent.note_stored(index);
     }

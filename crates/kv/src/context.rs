@@ -13,6 +13,8 @@ pub struct Context {
     pub time: LeaderTime,
     /// In a draft, the weight of keys beyond which it hides them instead of listing them. Only a draft may hide any.
     pub listed_weight_max: Option<usize>,
+    /// Whether the users are in [quarantine](crate::Quarantine), as of the last entry applied. Only a write is told.
+    pub are_users_locked_out: bool,
 }
 
 /// What a leader knows of the time.

@@ -90,6 +90,11 @@ impl RecentRows {
         self.policy = Some((index, policy));
     }
 
+    /// The policy that was noted last.
+    pub fn policy(&self) -> Option<&Policy> {
+        self.policy.as_ref().map(|(_, policy)| policy)
+    }
+
     /// Takes consecutive committed entries. Those that do not fit are left out, and so are all later
     /// ones until the store has caught up with the rows that are here.
     pub fn extend(&mut self, entries: &[Entry]) {

@@ -130,6 +130,32 @@ async fn a_restore_gives_no_user_back_a_right_that_was_revoked_after_the_backup(
     assert_says(&as_sales("put fare 0").await.unwrap_err(), "permission denied");
 }
 
+/// Root's lease is as long and begins later, so its end shows that the user's time has passed.
+#[tokio::test]
+async fn a_users_lease_does_not_expire_while_that_user_is_locked_out() {
+    let mut cluster = with_users(1).await;
+    let (at, node) = (cluster.endpoints(), &mut cluster.nodes[0]);
+    let hold = async |node: &Node, key| {
+        let lease = as_root(node, "lease grant 10").await.split(' ').nth(1).unwrap().to_owned();
+        as_root(node, &format!("put {key} held --lease {lease}")).await;
+    };
+    let await_end = async |node: &Node, key| {
+        let is_gone = async || as_root(node, &format!("get {key}")).await.is_empty();
+        eventually("an expiry", async || is_gone().await.then_some(()).ok_or(key)).await;
+    };
+    hold(node, "slot/1").await;
+    node.kill();
+    node.recover("--accept-loss").await.unwrap();
+    cluster.start_new("--from-seed").await;
+
+    let node = &cluster.nodes[0];
+    hold(node, "roots").await;
+    await_end(node, "roots").await;
+    assert_eq!(as_root(node, "get slot/1").await, "slot/1\nheld\n");
+    tidemark(&format!("release-spans --confirm --endpoints {at} {ROOT}")).await.unwrap();
+    await_end(node, "slot/1").await;
+}
+
 /// It has a lease, a lease that has ended, and no user but root.
 #[tokio::test]
 async fn a_seed_that_knows_all_needs_no_release() {

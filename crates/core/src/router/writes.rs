@@ -220,6 +220,7 @@ impl Router {
         self.writes.note_applied(replica.applied());
         let mut context = context_of(replica);
         context.time.millis = self.stopwatch.read_for_leases(replica.committed().index);
+        context.are_users_locked_out = self.applying.are_users_locked_out();
         self.writes.set_context(context);
         if !replica.has_room() || self.writes.is_too_far_ahead(replica.next_index()) {
             return;

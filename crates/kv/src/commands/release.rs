@@ -4,7 +4,7 @@ use prost::Message;
 use tidemark_formats::ClusterVersion;
 
 use super::kind::{Access, Kind, Right, Rows};
-use crate::{Keys, Quarantine, Refusal, Span, Table};
+use crate::{Keys, Quarantine, Refusal, Span, Table, lease};
 
 /// Answers with the quarantine, as it was before it.
 #[derive(Clone, PartialEq, Message)]
@@ -25,15 +25,19 @@ impl Kind for ReleaseSpans {
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
         let (table, key) = Quarantine::ROW;
-        vec![(table, Span::Key(key))]
+        vec![(table, Span::Key(key)), lease::CLOCK_ROW]
     }
 
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Quarantine, Refusal> {
         let (table, key) = Quarantine::ROW;
         let value = rows.before.find_value(table, key)?;
+        let quarantine = Quarantine::of_row(value.as_deref());
         if self.is_confirmed && value.is_some() {
             rows.remove(table, key.into());
+            if quarantine.has_users() {
+                lease::renew_all(rows)?;
+            }
         }
-        Ok(Quarantine::of_row(value.as_deref()))
+        Ok(quarantine)
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | *Missing spans* of keys | A rescue could not read their rows, or their lease's end may never have committed | Reads, compares, deletes and watches. Plain puts are served, since the operator enters the keys again with those |
 //! | Leases | Their rows could not be read, or their ends may never have committed | Whatever would say that such a lease has expired |
-//! | The users | A right may have been revoked by a write that is lost | All requests of users other than root |
+//! | The users | A right may have been revoked by a write that is lost | All requests of users other than root. Their leases do not expire meanwhile |
 //!
 //! It is one row of [`Table::Auth`]. So it is a part of the [`Policy`](crate::auth::Policy), by which every request is judged.
 

@@ -8,13 +8,14 @@ use tidemark_etcd::pb::{
 use super::rights::with_users;
 use crate::auth::{Principal, ROOT};
 use crate::lease::{
-    AdvanceClock, CheckOpen, Close, Deadline, Expire, Renew, Revoke, quarantine_ends_in,
+    AdvanceClock, CheckOpen, Close, Deadline, Due, Expire, FindDue, Renew, Revoke, check_open,
+    quarantine_ends_in,
 };
 use crate::testing::{Serial, put};
 use crate::users::{Action, Change};
 use crate::{
-    Command, Cost, Meter, Outcome, Quarantine, Refusal, ReleaseSpans, Request, Span, View,
-    prefetch, read_within,
+    Command, Cost, Meter, Outcome, Quarantine, Refusal, ReleaseSpans, Request, Response, Span,
+    View, prefetch, read, read_within,
 };
 
 fn grant(id: i64) -> Request {
@@ -119,6 +120,37 @@ fn every_way_to_end_a_lease_puts_all_its_keys_in_a_row_of_bounded_size() {
         assert!(quarantine.spans().len() <= 1024 && quarantine.encoded_len() < 140 << 10);
     }
     assert!(ended_by(&keys(3, 2), |_| {}).1.is_empty());
+}
+
+/// Lease 1 is the seed's, and so is lease 2, which root renews. Root grants lease 3.
+#[test]
+fn only_roots_leases_expire_while_the_users_are_locked_out() {
+    // Returns the leases that are left after so many steps of 0.5 s.
+    let wait = |model: &mut Serial, steps| -> Vec<i64> {
+        for _ in 0..steps {
+            model.context.time.millis += 500;
+            serve(model, &Request::Command(Command::AdvanceClock(AdvanceClock { swept: 0 })));
+            let find = Request::Command(Command::FindDue(FindDue { swept: 0 }));
+            let Ok(Response::Command(due)) = read(&model.state, &find) else { panic!() };
+            let deadlines = due.decode_body::<Due>().unwrap().deadlines;
+            serve(model, &Request::Command(Command::Expire(Expire { deadlines })));
+        }
+        (1..=3).filter(|id| check_open(&model.state, *id).is_ok()).collect()
+    };
+    for steps_locked_out in 7..14 {
+        let (mut model, _) = ended_by(&["lock".into()], |_| {});
+        begin(&mut model, &Quarantine::default().with_users(true));
+        model.context.are_users_locked_out = true;
+        wait(&mut model, 1);
+        serve(&mut model, &Request::Command(Command::Renew(Renew { ids: vec![2] })));
+        serve(&mut model, &grant(3));
+        assert_eq!(wait(&mut model, steps_locked_out), [1]);
+
+        serve(&mut model, &release());
+        model.context.are_users_locked_out = false;
+        assert_eq!(wait(&mut model, 4), [1], "the release gives it its whole TTL");
+        assert_eq!(wait(&mut model, 1), [0; 0]);
+    }
 }
 
 /// While any lease may be lost, one that has just been granted must not pass for such a lease.

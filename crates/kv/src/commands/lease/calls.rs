@@ -57,7 +57,8 @@ impl Kind for LeaseGrantRequest {
             return Err(Refusal::LeaseExists);
         }
         let (clock, ttl) = (Clock::read(rows)?, self.ttl.max(TTL_SECONDS_MIN));
-        let lease = Lease { ttl, renewed_at: clock.now, ..Lease::default() };
+        let is_held_by_root = rows.context.are_users_locked_out;
+        let lease = Lease { ttl, renewed_at: clock.now, is_held_by_root, ..Lease::default() };
         lease.write_due_at(rows, self.id, lease.ends_at(&clock));
         Ok(LeaseGrantResponse { id: self.id, ttl, ..LeaseGrantResponse::default() })
     }
@@ -98,10 +99,11 @@ impl Kind for Renew {
 
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Renewed, Refusal> {
         let (clock, mut ttls) = (Clock::read(rows)?, Vec::with_capacity(self.ids.len()));
+        let is_held_by_root = rows.context.are_users_locked_out;
         for &id in &self.ids {
             let lease = Lease::find_open(rows.before, id)?;
             if let Some(lease) = lease.filter(|lease| lease.renewed_at < clock.now) {
-                Lease { renewed_at: clock.now, ..lease }.write(rows, id);
+                Lease { renewed_at: clock.now, is_held_by_root, ..lease }.write(rows, id);
             }
             ttls.push(lease.map_or(0, |lease| lease.ttl));
         }

@@ -20,7 +20,7 @@ use crate::rows::table::Table;
 
 pub(super) const KEY: &[u8] = b"lease-clock";
 /// What a command that reads the clock needs.
-pub(super) const ROW: (Table, Span<'static>) = (Table::Settings, Span::Key(KEY));
+pub(crate) const ROW: (Table, Span<'static>) = (Table::Settings, Span::Key(KEY));
 
 /// The clock stops this far ahead of its committed value. So it stops while nothing can be written, which is
 /// when no lease can be renewed either. A command also sees rows that have not committed, so the leader must stop its
@@ -102,6 +102,13 @@ impl Clock {
         mutant!(RestartLeasesAtElection => if self.term != time.term.0 { return true });
         time.lost_through.0 > self.lost_through
     }
+}
+
+/// Gives every lease its whole TTL again. It does not advance the stored clock.
+pub(crate) fn renew_all(rows: &mut Rows<'_, impl Keys>) -> Result<(), Refusal> {
+    let clock = Clock { all_renewed_at: Clock::read(rows)?.now, ..Clock::stored(rows.before)? };
+    rows.set(Table::Settings, Bytes::from_static(KEY), clock.encode_to_vec().into());
+    Ok(())
 }
 
 /// Stores the clock. The leader sends this to itself while any lease exists.

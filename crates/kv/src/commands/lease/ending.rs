@@ -110,6 +110,9 @@ impl Deadline {
     ///
     /// The leader finds a deadline due, and a renewal is then sequenced before its [`Expire`]. If the lease
     /// were not judged here, it would end just after its holder had been promised a whole TTL.
+    ///
+    /// A lease whose holder may be locked out counts as renewed. Otherwise every hold of a restored cluster
+    /// would end while its operator checked the users.
     fn judge(
         self,
         rows: &mut Rows<'_, impl Keys>,
@@ -121,6 +124,8 @@ impl Deadline {
             return Ok(None);
         };
         mutant!(ExpireRenewedLease => return Ok(Some(lease)));
+        let is_excused = rows.context.are_users_locked_out && !lease.is_held_by_root;
+        let lease = if is_excused { Lease { renewed_at: clock.now, ..lease } } else { lease };
         if lease.is_closed || lease.ends_at(clock) < clock.now {
             return Ok(Some(lease));
         }

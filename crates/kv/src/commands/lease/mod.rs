@@ -21,6 +21,7 @@ mod uncertain;
 
 pub use self::calls::{CheckOpen, RENEWALS_MAX, Renew, Renewed};
 pub use self::clock::{AdvanceClock, GRACE_MILLIS, LEAD_MILLIS_MAX};
+pub(crate) use self::clock::{ROW as CLOCK_ROW, renew_all};
 pub use self::ending::{Close, Closed, Deadline, Due, Expire, Expired, FindDue, Revoke, Revoked};
 pub use self::repair::{Age, Repair};
 pub(crate) use self::rows::{check_not_closed, check_open, is_closing};

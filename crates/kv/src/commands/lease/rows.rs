@@ -24,6 +24,9 @@ pub(super) struct Lease {
     pub due_at: u64,
     #[prost(bool, tag = "4")]
     pub is_closed: bool,
+    /// Whether it was last granted or renewed while the users were locked out. It exists since cluster version 12.
+    #[prost(bool, tag = "5")]
+    pub is_held_by_root: bool,
 }
 
 impl Lease {
