@@ -13,6 +13,7 @@ The *epoch* lies 10^12 µs, or 11.6 days, before the creation. Without that head
 
 We first kept comparing first indexes in the fence. A seed that has lost its membership has no epoch, and would then have prevailed over every later successor. So a lineage carries its epoch, and the fence compares the sums.
 
-**Limits.** Revisions have 15 digits again if the restore comes over 3.1 years after the creation. A lineage from before cluster version 12 has no epoch, and keeps the old jump. The `possible_loss` of a successor with an epoch does not cover the revisions of an earlier one without.
+**Limits.** Revisions have 15 digits again if the restore comes over 3.1 years after the creation. A lineage from before cluster version 12 has no epoch, and keeps the old jump. A successor with an epoch begins below an earlier one without, and its `possible_loss` misses that one's writes. So the epoch is dropped if the creating machine's record is of such a one. On a new machine nothing shows it, which is the price of small revisions: counting from 1970 had no such case.
+A first cluster that was created under a clock months ahead could also have reached 5 × 10^11 writes by the time at which its successors begin there.
 
 **Tests.** `revisions_rise_from_seed_to_seed_and_keep_to_14_digits`, and those of `replica/src/saved/seed.rs`.

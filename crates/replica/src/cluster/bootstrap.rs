@@ -332,7 +332,7 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
     let times = || clocks(cx).map(|(micros, _)| micros);
     let latest = times().fold(request.unused_index.0, u64::max);
     let epoch = match seed {
-        Some(seed) => seed.epoch_at(latest),
+        Some(seed) => seed.epoch_at(latest, cx.config.record.as_ref()),
         None if version >= ClusterVersion::THIRD => first_epoch(times().fold(latest, u64::min)),
         None => 0,
     };

@@ -47,6 +47,12 @@ impl MachineRecord {
         self.others.get(name).is_some_and(|known| is_same_address(known, address))
     }
 
+    /// Whether this is of a successor of `root` that counted its revisions from 1970.
+    pub(crate) fn is_of_successor_without_epoch(&self, root: u64) -> bool {
+        let Lineage { first_index, epoch, .. } = self.lineage;
+        self.lineage.may_have_root(root) && first_index > Index(0) && epoch == 0
+    }
+
     /// Whether this is a later membership of that cluster, or one of a cluster that has replaced it.
     /// An unrelated cluster has merely used the same path.
     pub(crate) fn is_ahead_of(&self, membership: &Membership) -> bool {

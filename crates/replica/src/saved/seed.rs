@@ -13,6 +13,7 @@ use tidemark_mutant::mutant;
 use crate::ids::Name;
 use crate::saved::loss::{Loss, Losses};
 use crate::saved::membership::{Lineage, Membership, is_zero};
+use crate::saved::record::MachineRecord;
 use crate::saved::secret::Secret;
 
 /// How far the revisions jump if the clock is too far behind to supply a first index.
@@ -84,14 +85,16 @@ impl Seed {
         })
     }
 
-    /// The epoch of a cluster that is made from it at the time `now`.
+    /// The epoch of a cluster that is made from it at the time `now`, on a machine with this `record`.
     ///
     /// A first cluster is created under a clock that is a year ahead. For that year, its successors could not be put
-    /// in order, and would then begin among its own revisions. So they count from 1970.
-    pub(crate) fn epoch_at(&self, now: u64) -> u64 {
+    /// in order, and would then begin among its own revisions. So they count from 1970. So does any successor that
+    /// is known to follow such a one, or it would begin lower and its loss would miss that one's writes.
+    pub(crate) fn epoch_at(&self, now: u64, record: Option<&MachineRecord>) -> u64 {
         let is_of_first_cluster = self.cluster_id == self.root;
         let is_too_early = now.saturating_sub(self.epoch) < HEAD_START / 2;
-        if is_of_first_cluster && is_too_early { 0 } else { self.epoch }
+        let was_dropped = record.is_some_and(|it| it.is_of_successor_without_epoch(self.root));
+        if was_dropped || (is_of_first_cluster && is_too_early) { 0 } else { self.epoch }
     }
 
     /// Where the new cluster's log begins. Its revisions jump there, so that no revision which a
@@ -216,7 +219,7 @@ mod tests {
 
     /// The lineage of the cluster that is made at the time `now`.
     fn successor(seed: &Seed, now: u64) -> Lineage {
-        let epoch = seed.epoch_at(now);
+        let epoch = seed.epoch_at(now, None);
         seed.lineage(seed.first_position(Index(now - epoch), Term(3)).index, epoch)
     }
 
@@ -243,6 +246,23 @@ mod tests {
                 .map(|(seed, days)| successor(seed, CREATED + days * DAY));
         assert!(in_order.windows(2).all(|it| it[1].succeeds(it[0]) && !it[0].succeeds(it[1])));
         assert!(in_order.iter().all(|it| it.first_index.0 >= HEAD_START / 2));
+    }
+
+    #[test]
+    fn a_machine_that_ran_a_successor_without_an_epoch_begins_no_lower_one() {
+        let seed = seed_with(first_epoch(CREATED));
+        let epoch_after = |seeded| {
+            let last = Membership { seeded, ..context(Mode::Strict, 3).membership().clone() };
+            seed.epoch_at(CREATED + DAY, MachineRecord::of(&last, &"n0".into()).as_ref())
+        };
+        let from_1970 = successor(&seed_with(0), CREATED);
+        for root in [seed.root, Lineage::UNKNOWN_ROOT] {
+            assert_eq!(epoch_after(Some(Lineage { root, ..from_1970 })), 0);
+        }
+        let unrelated = Lineage { root: seed.root + 1, ..from_1970 };
+        for seeded in [None, Some(unrelated), Some(successor(&seed, CREATED))] {
+            assert_eq!(epoch_after(seeded), seed.epoch);
+        }
     }
 
     #[test]

@@ -62,9 +62,11 @@ impl Lineage {
     /// It need not descend from the other. A is recovered as B, and after a second disaster a backup
     /// of A is restored as C. B's nodes must stop for C just as A's must.
     pub(crate) fn succeeds(self, other: Self) -> bool {
-        let is_related =
-            self.root == other.root || [self.root, other.root].contains(&Self::UNKNOWN_ROOT);
-        is_related && self.began_at() > other.began_at()
+        self.may_have_root(other.root) && self.began_at() > other.began_at()
+    }
+
+    pub(crate) fn may_have_root(self, root: u64) -> bool {
+        self.root == root || [self.root, root].contains(&Self::UNKNOWN_ROOT)
     }
 
     /// A seed that has lost its root has lost its epoch too, so first indexes alone cannot be compared.
