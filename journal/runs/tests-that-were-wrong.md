@@ -1078,3 +1078,14 @@ These were not wrong. A fix has replaced their expected result by a refusal. A s
 | Its healing empties a longer disk that `LongerState` names. | Needed by the new wait, but too wide. That disk must now be damaged, and have no seat in its own membership. |
 | `a_machine_that_is_rolled_back_to_when_it_was_alone_…`, `a_disk_that_was_once_alone_…`, `a_restore_after_an_adoption_…` | As strict. The first two take the record away, so that they test what they did before. |
 | `a_member_that_is_made_from_a_copy_of_another_leaves_its_runtime_file_alone` does not count the record. | As strict for the log's files. |
+
+## Tests that met the quarantine
+
+These were not wrong either. A reader who wrote none of the changes gave the verdicts.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `a_lease_without_keys_outlasts_any_bad_block` | It was expected to fail. `no_bad_block_makes_a_lease_without_keys_pass_for_expired` requires the whole TTL or a refusal, and meets at least one refusal. | As strict |
+| The two cases `recovery-keeps-an-*` | They accept `DATA_LOSS` before the release, if a read, a claim and a renewal all get it. The twin keeps its old requirement after the release. | As strict. No wrong answer passes |
+| `rights_survive_a_new_disk_*`, `tools-walk` | They release after `init`. Their checks are unchanged. | As strict |
+| The soak | It accepts `DATA_LOSS` between a seed's start and the release, if that names `release-spans`. | As strict about answers. It would not notice a needless quarantine, which `a_seed_that_knows_all_needs_no_release` does |

@@ -24,9 +24,9 @@ def encoded(text: str) -> str:
     return base64.b64encode(text.encode()).decode()
 
 
-def post(node: Node, path: str, deadline_ms: int = 1000, **request: Any) -> tuple[int, Any]:
+def post(node: Node, path: str, deadline_ms: int = 1000, login: dict[str, str] | None = None, **request: Any) -> tuple[int, Any]:
     connection = http.client.HTTPConnection(node.ip, CLIENT, timeout=deadline_ms / 1000 + 0.5)
-    headers = {"Grpc-Timeout": f"{deadline_ms}m"}
+    headers = {"Grpc-Timeout": f"{deadline_ms}m"} | (login or {})
     try:
         with contextlib.closing(connection):
             connection.request("POST", f"/v3/{path}", json.dumps(request), headers)
