@@ -7,7 +7,7 @@ A tester who wrote neither [decision 370](../decisions/370-a-seed-refuses-what-i
 | Finding | Outcome | Case |
 |---|---|---|
 | A user's lease ran while that user was locked out. An operator who took longer than the TTL to check the users lost every hold | Fixed. Only the leases that root grants or renews run before the release | `quarantine-of-users-*`, of which all four failed before |
-| A successor that counted from 1970 was followed by one with an epoch. That began lower, and reported none of the first one's 50 lost sales. 5eeee02e reports them | Fixed if the seed's machine has a record of the earlier one. On a new machine it looks like the only recovery, and is listed in the guarantees. **That is weaker than 5eeee02e** | `second-restore-*` |
+| A successor that counted from 1970 was followed by one with an epoch. That began lower, and reported none of the first one's 50 lost sales. 5eeee02e reports them | Fixed if the seed's machine has a record of the earlier one. On a new machine it looks like the only recovery, but the safe default is not in force, so it is a known issue. **That is weaker than 5eeee02e** | `second-restore-*` |
 | The runbook never told the operator to repeat a lost `auth enable` | It does now. The cluster is still open until then | `restore-loses-auth-enable`, which is expected to fail |
 
 A seed without users is also that of every cluster that never had any, so it cannot be held back. One with a user root but users off could be, which would cover only the moments between two commands.
