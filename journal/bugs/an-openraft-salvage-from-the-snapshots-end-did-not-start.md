@@ -6,11 +6,11 @@
 
 **Cause** openraft needs the id of the entry before the log. The store lacked that entry, and reported its first one as purged, which the state had not applied.
 
-**Fix** A write follows an entry of the same leader, so the store derives the id from it. If the log begins with a blank entry or a membership, only the host knows that id. That part stays open, since a guessed leader could hide a gap.
+**Fix** A write follows an entry of the same leader, so the store derives the id from it. A blank entry or a membership does not show it, and a guess could hide a gap.
 
-The store cannot do better alone. Take two logs whose first entry is the blank entry of term 3, behind an entry of term 1 in one and of term 2 in the other. Their salvages are the same, and openraft asks for that id before it shows the store any other.
-A guess that is too high refuses the start. One that is too low would go to followers as `prev_log_id`, and contradict an entry that they have committed.
+We first thought that the store could do no better: two logs that differ only before a leader's first entry have the same salvage. But a salvage keeps the meta record. The store now saves [its history](../decisions/392-the-adapters-compare-histories.md) there behind each new leader's first append, and at an open that finds it out of date.
+A log that only an earlier version has opened lacks that history. Its host must still call the store's `purge` with the snapshot's last id.
 
-**Test** `member_starts_on_a_log_that_was_salvaged_from_within_its_snapshot` now has that base too. Another test had required the refusal.
+**Test** `member_starts_on_a_log_that_was_salvaged_from_within_its_snapshot` now has that base too. Another test had required the refusal. `member_starts_on_a_salvaged_log_that_begins_with_a_new_leader` was the expected failure, and `member_restarts_on_a_log_that_was_salvaged_from_a_membership_after_a_kill` covers later starts.
 
-**Cost** None.
+**Cost** One more save of the record for each leader, which its first entries do not wait for. It was not measured. An open seldom has to bisect the log any more.

@@ -109,6 +109,16 @@ impl<T: Ord + Clone> History<T> {
         )
     }
 
+    /// The history of any log that has `entry`, if this one shows it. One leader's entries have no other's in between.
+    pub fn leading_to(&self, entry: (T, u64)) -> Option<Self> {
+        let mut history = self.through(entry.1);
+        let last = history.0.last().filter(|last| last.0 == entry.0)?;
+        if last.1 < entry.1 {
+            history.push(entry);
+        }
+        Some(history)
+    }
+
     /// Makes this a history that has the last entry of a `snapshot`. It takes the sender's, if that leads there.
     pub fn skip_to(&mut self, snapshot: (T, u64), senders: &Self) {
         let leads_there = |it: &Self| it.entry(snapshot.1).as_ref() == Some(&snapshot);
@@ -199,6 +209,22 @@ mod tests {
         }
         let long = History::from_ends((1..5000).map(|it| (it, it)));
         assert_eq!((long.ends().len(), long.entry(4999)), (TERMS_MAX, Some((4999, 4999))));
+    }
+
+    #[test]
+    fn history_leads_only_to_entries_of_a_leader_that_it_has_not_seen_replaced() {
+        let history = History::from_ends([(1, 1), (1, 5), (3, 7)]);
+        for (entry, before) in [
+            ((1, 4), Some(1)),
+            ((3, 6), Some(1)),
+            ((3, 9), Some(3)),
+            ((1, 6), None),
+            ((2, 6), None),
+            ((4, 8), None),
+        ] {
+            let found = history.leading_to(entry).map(|it| it.entry(entry.1 - 1).unwrap().0);
+            assert_eq!(found, before, "{entry:?}");
+        }
     }
 
     #[test]

@@ -31,16 +31,24 @@ pub(crate) fn decode<C: RaftTypeConfig>(entry: &Entry) -> Result<C::Entry> {
     codec::decode(&entry.payload, encoding).map_err(|cause| undecodable(cause.to_string()))
 }
 
-/// The id of the entry before `first` if `first` shows it, and otherwise its own.
+/// The id of the entry before `first` if it or the `saved` history shows that, and otherwise its own.
 ///
 /// A leader begins with a blank entry, and a cluster with a membership. Any other entry follows one of the same leader.
-pub(crate) fn earliest_known_id<C: RaftTypeConfig>(first: &C::Entry) -> LogIdOf<C> {
+pub(crate) fn earliest_known_id<C: RaftTypeConfig>(
+    first: &C::Entry,
+    saved: &History<EntryTerm<C>>,
+) -> LogIdOf<C> {
     let id = first.log_id();
+    let before = id.index().checked_sub(1);
+    if let Some((leader, index)) = before.and_then(|it| saved.leading_to(pair::<C>(&id))?.entry(it))
+    {
+        return LogIdOf::<C>::new(leader, index);
+    }
     let encoded =
         codec::encode(first).ok().zip(codec::encode(&C::Entry::new_blank(id.clone())).ok());
     let is_write =
         first.get_membership().is_none() && encoded.is_some_and(|(it, blank)| it != blank);
-    match id.index().checked_sub(1) {
+    match before {
         Some(before) if is_write => LogIdOf::<C>::new(id.leader_id, before),
         _ => id,
     }

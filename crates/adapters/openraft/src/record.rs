@@ -30,7 +30,7 @@ pub(crate) struct Record<C: RaftTypeConfig> {
     /// The member has heard from a cluster that has replaced its own.
     #[serde(default)]
     pub is_replaced: bool,
-    /// The [ends](tidemark_log_member::History::ends) of the purged entries' history.
+    /// The [ends](tidemark_log_member::History::ends) of the entries' history. Beyond the purged ones, it lags.
     #[serde(default)]
     pub history: Vec<(EntryTerm<C>, u64)>,
     /// An entry that is committed. It lags.

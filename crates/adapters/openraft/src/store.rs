@@ -206,11 +206,11 @@ impl<C: RaftTypeConfig> LogStore<C> {
     /// Reads what only the entries say. `marked` is the commit that the open has found, and erased.
     fn take_stock(&mut self, marked: Option<Position>) -> Result<()> {
         let view = self.log.view().clone();
-        let base = view.base();
+        let (base, saved) = (view.base(), History::from_ends(self.record.history.clone()));
         if base > self.record.purged.as_ref().map(|id| place(id.index())).unwrap_or_default()
             && let Some(first) = view.entries(base.index + 1, base.index + 1, 0)?.first()
         {
-            self.salvaged_from = Some(earliest_known_id::<C>(&decode::<C>(first)?));
+            self.salvaged_from = Some(earliest_known_id::<C>(&decode::<C>(first)?, &saved));
         }
         let last = view.last().index;
         let Some(entry) = view.entries(last, last, 0)?.pop() else { return Ok(()) };
@@ -219,15 +219,17 @@ impl<C: RaftTypeConfig> LogStore<C> {
         {
             let stored = &mut self.gate.lock().stored;
             // A corrupt old entry stops only a member that needs it.
-            let history = read_history::<C>(&view);
-            stored
-                .history
-                .extend(&history.unwrap_or_else(|_| History::from_ends([pair::<C>(&id)])));
+            let history = saved.leading_to(pair::<C>(&id)).or_else(|| {
+                let mut history = History::from_ends(self.salvaged_from.iter().map(pair::<C>));
+                history.extend(&read_history::<C>(&view).ok()?);
+                Some(history)
+            });
+            stored.history.extend(&history.unwrap_or_else(|| History::from_ends([pair::<C>(&id)])));
             stored.note_durable(Some(id));
             let marked = marked.and_then(|it| stored.history.entry(it.index.0.checked_sub(1)?));
             stored.note_committed(marked.map(|(term, index)| LogIdOf::<C>::new(term, index)));
         }
-        self.save_commit().map_err(|cause| Error::Undecodable { what: cause.to_string() })
+        self.save_progress().map_err(|cause| Error::Undecodable { what: cause.to_string() })
     }
 
     /// What the host puts between its network and its `Raft`.
@@ -261,14 +263,25 @@ impl<C: RaftTypeConfig> LogStore<C> {
         }
     }
 
-    /// Submits the record, with the latest commit.
+    /// Submits the record, with the latest commit and history.
     fn save(&mut self) -> io::Result<Ticket> {
-        self.record.committed.clone_from(&self.gate.lock().stored.committed);
+        {
+            let stored = &self.gate.lock().stored;
+            self.record.committed.clone_from(&stored.committed);
+            self.record.history = stored.history.ends().to_vec();
+        }
         self.log.save(self.record.encode()?).map_err(io::Error::other)
     }
 
-    fn save_commit(&mut self) -> io::Result<()> {
+    fn save_progress(&mut self) -> io::Result<()> {
         let is_saved = self.gate.lock().stored.committed == self.record.committed;
+        if is_saved { self.save_new_leader() } else { self.save().map(drop) }
+    }
+
+    /// If a salvaged log begins with a leader's first entry, only the record can say whose entry came before.
+    fn save_new_leader(&mut self) -> io::Result<()> {
+        let leader = self.gate.lock().stored.history.ends().last().map(|end| end.0.clone());
+        let is_saved = leader.as_ref() == self.record.history.last().map(|end| &end.0);
         if is_saved { Ok(()) } else { self.save().map(drop) }
     }
 
@@ -307,9 +320,9 @@ impl<C: RaftTypeConfig> LogStore<C> {
 /// What the record says by itself.
 fn stored<C: RaftTypeConfig>(record: &Record<C>) -> Stored<C> {
     let vote = record.vote.as_ref().map(|it| it.leader_id().clone());
-    let mut history = History::from_ends(record.history.clone());
+    let mut history = History::default();
     if let Some(purged) = &record.purged {
-        history.skip_to(pair::<C>(purged), &History::default());
+        history.skip_to(pair::<C>(purged), &History::from_ends(record.history.clone()));
     }
     Stored {
         reached: record.purged.clone(),
@@ -326,7 +339,7 @@ fn stored<C: RaftTypeConfig>(record: &Record<C>) -> Stored<C> {
 impl<C: RaftTypeConfig> Drop for LogStore<C> {
     /// A clean close erases the commit in the ack mark.
     fn drop(&mut self) {
-        _ = self.save_commit();
+        _ = self.save_progress();
     }
 }
 
@@ -401,7 +414,7 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
             callback.io_completed(outcome.map_err(io::Error::other));
         };
         self.log.handle().on_durable(ticket, complete);
-        Ok(())
+        self.save_new_leader()
     }
 
     /// It waits, because a snapshot that contradicts these entries may be installed next.
@@ -422,7 +435,6 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
             stored.note_durable(Some(log_id.clone()));
             stored.note_committed(Some(log_id.clone()));
             stored.history.skip_to(pair::<C>(&log_id), senders_history);
-            self.record.history = stored.history.through(log_id.index()).ends().to_vec();
         }
         self.salvaged_from.take_if(|first| first.index() <= log_id.index().saturating_add(1));
         self.record.purged = self.record.purged.take().max(Some(log_id));

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use futures_util::stream;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::{RaftLogReader, Vote};
-use tidemark_log::{Config, Disk, Index, Position, Salvage, Term};
+use tidemark_log::{Disk, FaultDisk, Index, Position, Salvage, Term};
 use tidemark_log_openraft::{LogStore, Opened, Start};
 
 use crate::doubt::{killed_disk, rot_tail};
 use crate::host::{Cluster, Raft};
 use crate::machine::{Machine, Types};
-use crate::{attend, entry, new_disk, open, open_sound};
+use crate::{entry, new_disk, open, open_sound};
 
 const APPLIED: u64 = 30;
 const LAST: u64 = 60;
@@ -31,14 +31,16 @@ async fn fill(store: &mut LogStore<Types>, term: u64) {
 async fn salvaged(base: u64, term: u64) -> LogStore<Types> {
     let disk = new_disk(1);
     fill(&mut open_sound(&disk, Start::New), term).await;
-    let (disk, config) = (Arc::new(disk), Config::new("/new", "/run/new"));
-    let salvage = Salvage::scan(disk.clone(), Path::new("/log")).unwrap();
+    salvage(&disk, base);
+    open_sound(&disk, Start::Restart)
+}
+
+/// Replaces the log by its entries from `base` on.
+fn salvage(disk: &FaultDisk, base: u64) {
+    disk.rename(Path::new("/log"), Path::new("/old")).unwrap();
+    let salvage = Salvage::scan(Arc::new(disk.clone()), Path::new("/old")).unwrap();
     let base = Position { term: Term(0), index: Index(base) };
-    salvage.write_to(config.clone(), base, |_| None).unwrap();
-    match attend(&disk, LogStore::open(disk.clone(), config, Start::Restart).unwrap()) {
-        Opened::Sound(store) => store,
-        Opened::InDoubt(..) => panic!("a salvaged log is clean"),
-    }
+    salvage.write_to(crate::config(), base, |_| None).unwrap();
 }
 
 /// Starts member 2 with a state that has applied the entries up to [`APPLIED`].
@@ -71,11 +73,35 @@ async fn member_does_not_start_with_a_gap_behind_its_snapshot() {
     }
 }
 
-/// This is an open bug, which docs/known-issues.md describes.
 #[tokio::test]
-#[should_panic(expected = "behind the purged logs")]
 async fn member_starts_on_a_salvaged_log_that_begins_with_a_new_leader() {
     assert_starts_with_the_rest(salvaged(APPLIED + 1, 2).await).await;
+}
+
+#[tokio::test]
+async fn member_restarts_on_a_log_that_was_salvaged_from_a_membership_after_a_kill() {
+    for term in [1, 2] {
+        let disk = new_disk(1);
+        let mut store = open_sound(&disk, Start::New);
+        let members = openraft::Membership::new_with_defaults(vec![[1, 2].into()], []);
+        for index in 0..=LAST {
+            let mut entry = entry(if index > APPLIED { term } else { 1 }, index);
+            if index == APPLIED + 1 {
+                entry.payload = openraft::EntryPayload::Membership(members.clone());
+            }
+            store.blocking_append([entry]).await.unwrap();
+        }
+        let disk = disk.fork();
+        disk.crash();
+        salvage(&disk, APPLIED + 1);
+        for _ in 0..2 {
+            let mut store = open_sound(&disk, Start::Restart);
+            store.save_vote(&Vote::new(3, 1)).await.unwrap();
+            let before = store.get_log_state().await.unwrap().last_purged_log_id;
+            assert_eq!(before, Some(entry(1, APPLIED).log_id));
+        }
+        assert_starts_with_the_rest(open_sound(&disk, Start::Restart)).await;
+    }
 }
 
 #[tokio::test]
