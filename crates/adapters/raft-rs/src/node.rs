@@ -211,9 +211,17 @@ impl Node {
             return Ok(());
         }
         let own_tag = if self.is_confirmed() { 0 } else { self.tag };
-        let mut outcome = Ok(());
+        let (mut outcome, committed) = (Ok(()), self.raft.raft_log.committed);
+        let is_pre_vote = message.get_msg_type() == MessageType::MsgRequestPreVote;
+        let senders_term = message.term.saturating_sub(1);
         for admitted in self.gate.admit(&mut self.raw.raft, own_tag, message) {
             outcome = self.step_admitted(admitted);
+        }
+        // A pre-vote can bring a commit without its term. A leader that was deposed before that commit would then pass
+        // for a present one that lacks it.
+        if is_pre_vote && self.raft.raft_log.committed > committed && senders_term > self.raft.term
+        {
+            self.raw.raft.become_follower(senders_term, raft::INVALID_ID);
         }
         self.gate.follow(&self.raw.raft);
         outcome
@@ -347,8 +355,13 @@ impl Node {
             self.persisting.pop_front();
             self.raw.on_persist_ready(number);
         }
-        let durable_commit = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
-        self.raw.mut_store().note_commit(Index(durable_commit));
+        // A restart must not find a commit without the term that brought it.
+        if self.raft.term == self.store().record.hard_state.term
+            && self.store().voted <= self.durable
+        {
+            let durable_commit = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
+            self.raw.mut_store().note_commit(Index(durable_commit));
+        }
         let applied = self.applied.min(self.raft.raft_log.persisted);
         self.raw.advance_apply_to(applied.max(self.raft.raft_log.applied));
 

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use raft::eraftpb::MessageType::{MsgAppend, MsgHeartbeat, MsgRequestPreVote};
+use raft::eraftpb::{Entry, Message};
 use tidemark_log::{Config, Index, Log};
 use tidemark_log_raft_rs::{Error, Start};
 
@@ -114,4 +116,32 @@ fn member_passes_on_the_history_of_a_snapshot_that_it_has_installed() {
     assert_eq!(cluster.wait(), Some(3));
     cluster.reach_only(&[0, 1, 2, 3]);
     assert!(matches!(cluster.run_until_failure(), Some((0, Error::Diverged(_)))));
+}
+
+/// Leader 1 has written entries 2 and 3, and leader 2 another entry 2. A third leader then commits the first entry 2
+/// without this member, which hears of that only from the pre-vote of a follower that has got no further.
+#[test]
+fn deposed_leader_does_not_stop_a_member_that_has_heard_a_later_pre_vote() {
+    let (mut cluster, _) = running();
+    cluster.reach_only(&[]);
+    let message = |kind, from, term, entries: &[u64]| {
+        let entries = entries.iter().map(|&index| Entry { term, index, ..Entry::default() });
+        let mut message =
+            Message { from, to: 3, term, index: 1, log_term: 1, ..Message::default() };
+        message.entries = entries.collect();
+        message.set_msg_type(kind);
+        message
+    };
+    let pre_vote = message(MsgRequestPreVote, 4, 4, &[]);
+    for message in [
+        message(MsgAppend, 1, 1, &[2, 3]),
+        message(MsgHeartbeat, 2, 2, &[]),
+        Message { index: 2, commit: 2, commit_term: 1, ..pre_vote },
+        message(MsgAppend, 2, 2, &[2]),
+    ] {
+        cluster.node(2).step(message).unwrap();
+        cluster.run_until_idle();
+    }
+    let raft = &cluster.node(2).raft;
+    assert_eq!((raft.term, raft.raft_log.commit_info()), (3, (2, 1)));
 }
