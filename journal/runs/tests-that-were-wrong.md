@@ -1089,3 +1089,15 @@ These were not wrong either. A reader who wrote none of the changes gave the ver
 | The two cases `recovery-keeps-an-*` | They accept `DATA_LOSS` before the release, if a read, a claim and a renewal all get it. The twin keeps its old requirement after the release. | As strict. No wrong answer passes |
 | `rights_survive_a_new_disk_*`, `tools-walk` | They release after `init`. Their checks are unchanged. | As strict |
 | The soak | It accepts `DATA_LOSS` between a seed's start and the release, if that names `release-spans`. | As strict about answers. It would not notice a needless quarantine, which `a_seed_that_knows_all_needs_no_release` does |
+
+## Tests of the adapters
+
+[Their new contract](../../docs/adapters.md) replaced these expected results. Someone who did not write it has read each change.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `openraft-damaged-log-is-the-longest`, `openraft-sole-voter-awaits-the-operator`, and their Rust tests | They require no write, and then one after a vouch. | As strict |
+| The salvages of a sole voter, and the accepted losses | They vouch, or name the fenced members. | As strict. Other tests require the wait |
+| Both random histories, `library-members-raft-rs` | They vouch for a member that says it is the only voter, but never for a disk that they rolled back. | As strict |
+| `library-members-openraft` | It vouched for all after 5 s without a write, if any member was in doubt. | **Weaker:** that could hide a member that is stuck beside a leader. It now vouches only if nobody leads |
+| The tests of the probation, and the histories without a gate | Deleted with their mechanisms. `copies.rs` has the moves. | As strict for an original that has stopped. One that runs on is no longer protected |

@@ -1,7 +1,10 @@
 """Members of the adapters whose volumes are cloned, so that the files keep their inodes."""
 
+import shutil
+import signal
+
 from cases import case
-from cases.library_embedding import Network, contents, found_openraft, roll_back, write
+from cases.library_embedding import Network, RaftRs, contents, found_openraft, roll_back, write
 from rig import Rig, control, require, until
 
 
@@ -57,4 +60,38 @@ def openraft_original(rig: Rig) -> str:
     if write([b.start(), c.start()], "slot-7=bob", 8):
         shown = max(b.state(), c.state(), key=len)
         require(sold.items() <= shown.items(), f"A acknowledged {sold}, and B and C then applied {shown}")
+    return "the sale stands"
+
+
+@case("raft-rs-frozen-original")
+def frozen_original(rig: Rig) -> str:
+    """B is frozen (disarmed: killed), and a copy of its disk sells a slot with A. Both stop, and B goes on. It notices no pause, so this
+    shows that a frozen process counts as a running copy."""
+    network = Network(rig)
+    a, b, c = network.found()
+    a.do("propose", "first")
+    network.tick(30)
+    if rig.armed:
+        b.proc.send_signal(signal.SIGSTOP)
+    else:
+        b.stop()
+    copy = RaftRs(network, b.id, founders=3)
+    copy.dir, copy.runtime = shutil.copytree(b.dir, rig.root / "copy"), rig.root / "runtime-elsewhere"
+    copy.start("moved")
+    network.tick(30)
+    c.stop()
+    a.do("propose", "slot-7=alice")
+    network.tick(3)
+    control("slot-7=alice" in (sold := a.state()).values(), "no sale")
+    a.stop()
+    copy.stop()
+    network.members[b.id] = b
+    if rig.armed:
+        b.proc.send_signal(signal.SIGCONT)
+    else:
+        b.start()
+    if c.start().lead():
+        c.do("propose", "slot-7=bob")
+        network.tick(3)
+        require(sold.items() <= c.state().items(), f"A acknowledged {sold}, and B and C then applied {c.state()}")
     return "the sale stands"
