@@ -1,4 +1,4 @@
-.PHONY: request-fuzz entry-fuzz challenge-fuzz record-fuzz record-fuzz
+.PHONY: request-fuzz entry-fuzz challenge-fuzz record-fuzz adapter-fuzz
 
 FUZZ_SECONDS ?= 600
 
@@ -20,5 +20,5 @@ record-fuzz:
 	cd crates/server && cargo fuzz run --sanitizer none record -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
 
 # The record that the raft-rs adapter keeps beside its vote.
-record-fuzz:
+adapter-fuzz:
 	cd crates/adapters/raft-rs && cargo fuzz run --sanitizer none record -- -max_len=400 -timeout=5 -max_total_time=$(FUZZ_SECONDS)

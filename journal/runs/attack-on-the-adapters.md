@@ -21,7 +21,7 @@ Counting a long pause as a reboot would end the loss, but a pause of a bare majo
 - **The lease's argument.** A start saves that it is unconfirmed before it renews the runtime file, so no kill turns a sit-out into a lease. Both times are of the clock that counts suspensions, and setting the time of day moves neither. A hypervisor that stops that clock freezes the machine, which is the exception above.
 - **Its length.** A lease of five minutes that only a disk from another machine waits for does lose an entry after a move is undone. The price of the 30 s is that a longer stop needs a vouch for a sole voter, or beside a dead voter of three.
 - **Ordinary faults, by the real clock** (`*-ordinary-faults`): a pause of 35 s of a bare majority, its restart, a long stop, a power cut of all, and a rolling reboot. Neither adapter needed a vouch or stopped a member.
-- **The raft-rs record** has a fuzz target now (`make record-fuzz`). 500,000 inputs found nothing. It was built with the coverage flags by hand, and not by `cargo fuzz`.
+- **The raft-rs record** has a fuzz target now (`make adapter-fuzz`). 500,000 inputs found nothing. It was built with the coverage flags by hand, and not by `cargo fuzz`.
 - **Both examples, and the one in the raft-rs README,** ran as written, also after stops of over 30 s. The openraft README's was not run.
 - **All outside cases of the adapters** and the three crates' unit and cluster tests pass after the fixes, but for the exception above. The prost build was not run.
 

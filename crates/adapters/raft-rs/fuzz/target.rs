@@ -1,4 +1,4 @@
-//! Coverage-guided bytes of the record beside the vote. Run it with `make record-fuzz`.
+//! Coverage-guided bytes of the record beside the vote. Run it with `make adapter-fuzz`.
 //!
 //! Nothing may panic, and a record that has been saved once must read back as the same bytes.
 
