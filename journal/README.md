@@ -299,6 +299,7 @@ These record measurements and test runs in the order in which they were made, th
 | [The log's figures, run by run](runs/the-logs-figures.md) | Every run behind the medians in the manual. |
 | [An attack on fetched states and the challenge](runs/attack-on-evidence.md) | No false alarm, and no leak of the secret. One fork that was called undetectable is an open bug again. |
 | [An attack on late calls, etcd's proxy and old hashes](runs/attack-on-clients.md) | A false "compacted", a lock for a dead call and a second of forged tokens, all fixed. An old proxy can keep its watches until it is restarted. |
+| [An attack on fetched states and the challenge](runs/attack-on-evidence.md) | No false alarm, and no leak of the secret. One missed fork is fixed, and one that was called undetectable is an open bug again. |
 | [An attack on the changed write path](runs/attack-on-the-write-path.md) | Oddly encoded requests against an older build and etcd, old data, and clients that wait for each answer. |
 | [An attack on the upgrade](runs/attack-on-the-upgrade.md) | Every part of cluster version 12 together, against three old programs. No answer was wrong, but lists were slow and states piled up. |
 | [An attack on the machine's record](runs/attack-on-the-machines-record.md) | Ordinary procedures with damaged or unwritable records, and three claims of impossibility, of which two fell. |

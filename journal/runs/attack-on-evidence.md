@@ -17,6 +17,7 @@ No process can be restored with its memory here. For the strict halt, the others
 
 ## What we found
 
+- **A fork within a term was missed if its sales were in no snapshot yet,** which is usual. The simulator compares whole states, and the store's tests took a snapshot first. We found it by reading, and it is fixed.
 - One fork was called undetectable, and its test had been given an easier workload. A patch passes the original, so the argument was wrong: see [decision 363](../decisions/363-round-samples.md). The bug is open.
 - `recover` asks for `--after` on such a halted disk, and warns of giving up writes that are the other side's. The runbook now says so.
 - The cases `lost-writes-*` hung for good on their frozen disks, because they added a role, which is now synced.
@@ -25,4 +26,4 @@ The two other new rows of "What nothing can detect" stand, by reading alone. Dat
 
 ## What we did not try
 
-A return after an import from etcd or a rescue, a donor with bad memory, a kill during the fetch of a forked node, and shared certificates on real processes.
+A return after an import from etcd or a rescue, a donor with bad memory, and a kill during the fetch of a forked node. Of shared certificates, we only ran `empty-disk-believes-a-removed-certificate` again.

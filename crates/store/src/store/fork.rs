@@ -27,6 +27,19 @@ use crate::rows::rocks::scan::{KeyRange, scan, split_at_tables};
 use crate::transfer::StagedCheckpoint;
 
 impl Store {
+    /// Takes a snapshot before a fetch, if there is room. An update then compares every row, and no crash takes any away.
+    ///
+    /// E has the only copies of some sales, in its memtable and in a log that it has emptied. If it were killed
+    /// during the fetch, it would open without them, and take the others' state.
+    pub(super) fn save_evidence(&self) {
+        let stats = self.stats();
+        let has_room = !self.is_short_of_space() && self.has_space_for(stats.snapshot_space_bytes);
+        if has_room && self.progress().position.index > stats.snapshot.index {
+            // The next poll reports a failure, and the fetch does without those rows.
+            let _ = self.database().rocks.flush_and_wait();
+        }
+    }
+
     pub(super) fn gather_evidence(
         &self,
         staged: &StagedCheckpoint,
@@ -46,8 +59,9 @@ impl Store {
         end_with(&mut evidence.own, own.progress());
 
         let is_earlier = own.progress().position.index <= staged.progress().position.index;
-        // An update has shown that we have each row which the donor has kept from our entries.
-        if is_earlier && !staged.is_update && evidence.fork().is_none() {
+        // An update has shown that we have each row which the donor has kept from the entries in our snapshot.
+        let is_compared = staged.updated_from == own.progress().position.index;
+        if is_earlier && !is_compared && evidence.fork().is_none() {
             evidence.contradicted_entry = self.find_contradicted_entry(&own, &fetched)?;
         }
         Ok(evidence)

@@ -37,6 +37,7 @@ impl Store {
         plan: FetchPlan,
     ) -> Result<StagedCheckpoint, StoreError> {
         self.check_rows_agree()?;
+        self.save_evidence();
         let (database, path) = (self.database(), self.directory.damaged());
         let live = &*database.blobs;
         let list = BlobList::read(&**self.directory.disk(), &path);

@@ -114,33 +114,28 @@ pub(crate) fn fetch(
                     tracing::warn!("copying all tables, since the old rows are of no use: {error}");
                     receiver.clear_database(&place)?;
                 }
-                updated => return updated.map(|listing| (listing, Rows::Checked)),
+                updated => return updated.map(|(listing, base)| (listing, Some(base))),
             }
         }
         let incoming = receiver.begin(listing.clone(), place.claim.clone())?;
         fs::create_dir(target).at(target)?;
-        fetch.copy_tables(&incoming, target).map(|()| (listing, Rows::Unchecked))
+        fetch.copy_tables(&incoming, target).map(|()| (listing, None))
     });
-    let is_update = matches!(assembled, Ok((_, Rows::Checked)));
-    let checked = assembled.and_then(|(listing, rows)| match rows {
-        Rows::Checked => Ok(listing),
-        Rows::Unchecked => {
-            donors.note_checking();
-            let database = fetch.open_result(&listing, target)?;
-            database.check_rows_have_values()?;
-            Ok(Listing { files: database.all_files()?, ..listing })
+    let updated_from = assembled.as_ref().ok().and_then(|(_, base)| *base).unwrap_or_default();
+    let checked = assembled.and_then(|(listing, base)| {
+        // An update has shown that each of the new rows has its value.
+        if base.is_some() {
+            return Ok(listing);
         }
+        donors.note_checking();
+        let database = fetch.open_result(&listing, target)?;
+        database.check_rows_have_values()?;
+        Ok(Listing { files: database.all_files()?, ..listing })
     });
     drop(fetch);
     let mut staged = receiver.end_fetch(place, checked)?;
-    staged.is_update = is_update;
+    staged.updated_from = updated_from;
     Ok(staged)
-}
-
-/// Whether it is known that each of the new rows has its value.
-enum Rows {
-    Checked,
-    Unchecked,
 }
 
 /// Whether an update may have failed because of the old rows, so that a copy of the tables could succeed.
@@ -238,12 +233,13 @@ impl Fetch<'_> {
     }
 
     /// Steps 2 and 3 for a node that has old `rows`. Puts the database together in `target`, and lists it.
+    /// Also returns the index of the snapshot that it began with.
     fn update(
         &self,
         rows: &Rocks,
         listing: &Listing,
         target: &Path,
-    ) -> Result<Listing, StoreError> {
+    ) -> Result<(Listing, Index), StoreError> {
         let (session, index) = (&self.session, listing.progress.position.index);
         let BlobContext { config, free_space, .. } = &*self.factory.context;
         session.donors.note_progress(index, 0);
@@ -255,10 +251,11 @@ impl Fetch<'_> {
         // A compaction would write second copies of the tables that the old state still has.
         rocks.pause_compactions(!free_space.fits(self.plan.room_for(2 * listing.bytes())));
 
+        let base = rocks.snapshot_progress()?.position.index;
         let update = Update {
             session,
             rocks: &rocks,
-            indexes: rocks.snapshot_progress()?.position.index..index,
+            indexes: base..index,
             config,
             require_room: &|bytes| self.require_room(bytes + rocks.unflushed_bytes()),
         };
@@ -278,7 +275,7 @@ impl Fetch<'_> {
         )?;
         drop(rocks);
         garbage.write_tombstones(self.factory, index, target)?;
-        Ok(Listing { files: self.open_result(listing, target)?.all_files()?, ..*listing })
+        Ok((Listing { files: self.open_result(listing, target)?.all_files()?, ..*listing }, base))
     }
 
     /// Gives `target` the values of the checkpoint, and keeps room for the `table_bytes` that are still to come.

@@ -25,6 +25,7 @@ use rustix::fs::{Advice, fadvise};
 use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 use tidemark_kv::fork::Evidence;
+use tidemark_log::Index;
 
 use super::listing::{LISTING, Listing};
 use super::setbacks::Setbacks;
@@ -76,16 +77,16 @@ pub struct StagedCheckpoint {
     pub(crate) listing: Listing,
     /// The rows of the old state that it has [dropped](super::dropped).
     pub(crate) dropped: Vec<Described>,
-    /// Whether it was made from the old state's rows, and not by a copy of the donor's tables.
-    pub(crate) is_update: bool,
+    /// The index of the old snapshot from whose rows it was made. That is 0 for a copy of the donor's tables.
+    pub(crate) updated_from: Index,
     pub(crate) evidence: Evidence,
     _claim: Arc<Claim>,
 }
 
 impl StagedCheckpoint {
     fn new(files: PathBuf, listing: Listing, claim: Arc<Claim>) -> Self {
-        let (dropped, is_update, evidence) = Default::default();
-        Self { files, listing, dropped, is_update, evidence, _claim: claim }
+        let (dropped, updated_from, evidence) = Default::default();
+        Self { files, listing, dropped, updated_from, evidence, _claim: claim }
     }
 
     /// What shows whether it descends from the state for which it was [fetched](crate::Store::fetch).

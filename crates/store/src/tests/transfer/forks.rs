@@ -19,8 +19,8 @@ fn go_on(ledger: &mut Serial, writes: Writes<'_>) -> Vec<Entry> {
     writes.iter().map(write).collect()
 }
 
-/// Both nodes have keys 0 and 1. Returns how many entries after those the fork is found.
-fn fork_between(version: ClusterVersion, own: Writes<'_>, donors: Writes<'_>) -> Option<u64> {
+/// Both nodes have keys 0 and 1 in a snapshot, and their later writes only in memory.
+fn forked(version: ClusterVersion, own: Writes<'_>, donors: Writes<'_>) -> Cluster {
     let cluster = Cluster::new(1);
     for (node, writes) in cluster.nodes.iter().zip([own, donors]) {
         let mut ledger = Serial::default();
@@ -28,12 +28,38 @@ fn fork_between(version: ClusterVersion, own: Writes<'_>, donors: Writes<'_>) ->
         let first = Entry { index: Index(1), term: Term(1), kind: kind::MEMBERSHIP, payload };
         ledger.state.apply(std::slice::from_ref(&first)).unwrap();
         ledger.log.push(first.clone());
-        let all = [&[(0, 0, "free"), (0, 1, "free")], writes].concat();
-        node.store().apply(&[vec![first], go_on(&mut ledger, &all)].concat()).unwrap();
+        let shared = go_on(&mut ledger, &[(0, 0, "free"), (0, 1, "free")]);
+        node.store().apply(&[vec![first], shared].concat()).unwrap();
         node.store().snapshot_and_wait().unwrap();
+        node.store().apply(&go_on(&mut ledger, writes)).unwrap();
     }
+    cluster.nodes[1].store().snapshot_and_wait().unwrap();
+    cluster
+}
+
+/// How many entries after the shared ones a fetch finds the fork.
+fn fork_in(cluster: &Cluster) -> Option<u64> {
     let staged = cluster.fetch(0, &cluster.wire(&[1])).unwrap();
     staged.evidence().fork().map(|index| index.0 - 3)
+}
+
+fn fork_between(version: ClusterVersion, own: Writes<'_>, donors: Writes<'_>) -> Option<u64> {
+    let cluster = forked(version, own, donors);
+    cluster.nodes[0].store().snapshot_and_wait().unwrap();
+    fork_in(&cluster)
+}
+
+/// With room for a snapshot, the evidence also outlasts a crash during the fetch.
+#[test]
+fn a_sale_that_is_in_no_snapshot_yet_shows_a_fork_too() {
+    for is_short_of_space in [false, true] {
+        let donors = [(0, 0, "ben"), (0, 5, "cy")];
+        let cluster = forked(ClusterVersion::THIRD, &[(0, 0, "ada")], &donors);
+        cluster.nodes[0].store().set_free_space(u64::MAX, is_short_of_space);
+        assert_eq!(fork_in(&cluster), Some(1));
+        let snapshot = cluster.nodes[0].store().poll().unwrap().snapshot;
+        assert_eq!(snapshot.index, Index(if is_short_of_space { 3 } else { 4 }));
+    }
 }
 
 #[test]
