@@ -18,8 +18,8 @@ const QUOTES: [char; 7] = ['"', '\'', '`', '“', '”', '‘', '’'];
 pub fn typed_path(path: PathBuf) -> Result<PathBuf, String> {
     let text = path.to_string_lossy();
     let first = text.split('/').next().unwrap_or_default();
-    // A name such as `monday-02:00` is a local one.
-    if first.contains(":\\") || (first.contains(':') && first.len() < text.len()) {
+    let names_host = first.match_indices(':').any(|(at, _)| !is_in_time(first.as_bytes(), at));
+    if names_host || first.starts_with(r"\\") {
         return Err(
             "this is a URL or a path on another machine, and only a local path is served. \
                     For a local folder of that name, begin with `./`"
@@ -38,12 +38,19 @@ pub fn typed_path(path: PathBuf) -> Result<PathBuf, String> {
     }
 }
 
+/// Whether the colon at this place is like that of `monday-02:00`, and so follows no host and no scheme.
+fn is_in_time(name: &[u8], colon: usize) -> bool {
+    let digits = name[colon + 1..].iter().take_while(|it| it.is_ascii_digit()).count();
+    name[..colon].last().is_some_and(u8::is_ascii_digit) && digits == 2 && name[colon + 1] < b'6'
+}
+
 /// What a shell, a template or a file of variables should have removed.
 fn leftover_in(text: &str) -> Option<&'static str> {
     let any_name = |test: &dyn Fn(&str) -> bool| text.split('/').any(test);
     let starts_variable = |it: char| it.is_ascii_alphabetic() || "_{(".contains(it);
-    let is_specifier = |name: &str| {
-        name.strip_prefix('%').is_some_and(|it| it.starts_with(|it: char| it.is_ascii_alphabetic()))
+    let is_placeholder = |name: &str| match name.as_bytes() {
+        [b'%', letter, ..] | [.., b'%', letter] => letter.is_ascii_alphabetic(),
+        name => matches!(name, [b'<', .., b'>']),
     };
     if text.contains(char::is_control) || text.contains(['\u{feff}', '\u{200b}']) {
         Some("an invisible character, such as the carriage return of a Windows file")
@@ -51,7 +58,7 @@ fn leftover_in(text: &str) -> Option<&'static str> {
         Some("quotes, which a file of variables keeps")
     } else if text.split('$').skip(1).any(|it| it.starts_with(starts_variable))
         || text.contains("{{")
-        || any_name(&is_specifier)
+        || any_name(&is_placeholder)
     {
         Some("a variable that nothing has expanded")
     } else if text.contains(" #") {
@@ -60,6 +67,8 @@ fn leftover_in(text: &str) -> Option<&'static str> {
         Some("a space at one end")
     } else if text.starts_with('=') || text.ends_with([';', ',', '\\']) {
         Some("punctuation at one end")
+    } else if [",/", ", /", ";/"].iter().any(|it| text.contains(it)) {
+        Some("a list of several paths")
     } else {
         None
     }
@@ -71,7 +80,13 @@ mod tests {
 
     #[test]
     fn a_path_that_was_not_meant_so_is_refused_with_its_cause() {
-        let table: [(&str, &[&str]); 8] = [
+        let table: [(&str, &[&str]); 11] = [
+            (
+                "URL",
+                &["ada@host:backups", r"\\nas\a", "10.0.0.5:9000/a", "store1:80/a", "nas2:2027"],
+            ),
+            ("variable", &["/var/lib/tidemark-%i", "/mnt/n%H/a", "<no value>/a", "/mnt/<name>"]),
+            ("several", &["/mnt/a,/mnt/b", "/mnt/a, /mnt/b", "/mnt/a;/mnt/b"]),
             (
                 "URL",
                 &["s3://ledger/monday", "s3:/a", "file:///a", "ada@host:/a", "host:a/b", r"C:\a"],
@@ -99,6 +114,8 @@ mod tests {
     fn an_unusual_name_is_kept_as_it_is() {
         for path in [
             "monday-02:00:00",
+            "monday-02:00/",
+            "2027-01-10T02:00:00+01:00/ledger",
             "/backups/2027-01-10T02:00:00/a",
             "./s3:/ledger/monday",
             "./~/a",
