@@ -7,9 +7,31 @@
 
 #![no_main]
 
-#[expect(dead_code, reason = "other methods use the rest")]
-#[path = "../src/api/call/decode.rs"]
-mod decode;
+/// The server's decoder, in the module to which it is visible.
+#[path = "../src/api"]
+mod api {
+    use super::{Bytes, Request, nested};
+
+    #[expect(dead_code, reason = "other methods use the rest")]
+    #[path = "call/decode.rs"]
+    mod decode;
+
+    /// The decoder derives only its limit on a watch from this, and no watch is fuzzed.
+    const REQUEST_BYTES_MAX: usize = 0;
+
+    pub fn receive(input: &[u8]) -> Option<Request> {
+        let [method, nesting, message @ ..] = input else { return None };
+        let message = Bytes::copy_from_slice(message);
+        match method % 4 {
+            0 => decode::flat(message).map(Request::Range),
+            1 => decode::flat(message).map(Request::Put),
+            2 => decode::flat(message).map(Request::DeleteRange),
+            _ => decode::txn((0..nesting % 64).fold(message, |inner, _| nested(&inner)))
+                .map(Request::Txn),
+        }
+        .ok()
+    }
+}
 
 use std::sync::LazyLock;
 
@@ -37,7 +59,7 @@ static STATE: LazyLock<MemoryState> = LazyLock::new(|| {
 });
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let Some(request) = receive(input).filter(|request| request.validate().is_ok()) else { return };
+    let Some(request) = api::receive(input).filter(|request| request.validate().is_ok()) else { return };
     let (operation, allowance) = (Operation::of(request.clone()), Allowance::default());
     let operation = match operation {
         Operation::Record(record) => Operation::Records(tidemark_kv::Records::join(&[record])),
@@ -69,19 +91,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         (message, answer) => panic!("{answer:?} arrived as {message:?}"),
     }
 });
-
-fn receive(input: &[u8]) -> Option<Request> {
-    let [method, nesting, message @ ..] = input else { return None };
-    let message = Bytes::copy_from_slice(message);
-    match method % 4 {
-        0 => decode::flat(message).map(Request::Range),
-        1 => decode::flat(message).map(Request::Put),
-        2 => decode::flat(message).map(Request::DeleteRange),
-        _ => decode::txn((0..nesting % 64).fold(message, |inner, _| nested(&inner)))
-            .map(Request::Txn),
-    }
-    .ok()
-}
 
 /// A transaction whose only operation is this one. Coverage alone rarely finds deep nesting.
 fn nested(txn: &Bytes) -> Bytes {

@@ -333,7 +333,8 @@ impl<'a, B, F: FnMut(&'a [u8], Option<u64>) -> B> Reader<'a, F> {
         self.numbers_of_key(&mut meta, flags.take(HAD_LEASE))?;
         let hidden_at = if flags.take(WAS_HIDDEN) { Some(self.index()?) } else { None };
         if flags.take(WAS_RENUMBERED) {
-            meta.renumbered_by = take_number(&mut self.rest)?;
+            // With this bound, a list that decodes at one index does so at any other.
+            meta.renumbered_by = take_number(&mut self.rest).filter(|it| *it < i64::MAX / 2)?;
             meta.mod_revision = meta.mod_revision.checked_add(meta.renumbered_by)?;
         }
         flags.finish()?;

@@ -199,6 +199,18 @@ fn a_flag_or_a_table_of_a_later_version_is_refused() {
     }
 }
 
+/// The row is of the entry itself, whose index plus that number has no room in a revision.
+#[test]
+fn a_row_that_is_renumbered_beyond_any_revision_gives_no_value_and_causes_no_panic() {
+    let row = Meta { renumbered_by: 1, mod_revision: 301, ..Meta::of_value(id(300, 0), 0) };
+    let previous = Previous::Whole { meta: row, short_value: Bytes::new(), hidden_at: None };
+    let payload = encode(&[delete(b"k", previous)]);
+    let [list @ .., 1] = &payload[13..] else { panic!("{payload:?} ends otherwise") };
+    let payload = framed(&[list, &[0xff; 8], &[0x7f]].concat(), &[]);
+    assert_eq!(Effects::of(&entry(payload.clone())).intact_value(0), None);
+    assert_eq!(Integrity::of(kind::EFFECTS, &payload), Integrity::Undecodable);
+}
+
 /// A leader may append a forwarded call as it came, and write only the head.
 #[test]
 fn a_body_may_be_a_whole_call_in_any_layout() {
