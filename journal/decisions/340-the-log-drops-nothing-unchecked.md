@@ -32,5 +32,6 @@ An installation used to delete the emptied logs at once. It links the node's own
 ## Cost
 
 A file that cannot be repaired holds the log from its first entry on, and the disk can fill. The status then says why. Writing or deleting the missing keys ends that.
+We missed that [two ordinary repairs could not end either](../bugs/a-held-log-filled-the-disk.md).
 
 Files that the running process has written are not read again before a trim. They were hashed as they were written, and damage can come after any check.

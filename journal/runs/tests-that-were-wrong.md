@@ -1101,3 +1101,16 @@ These were not wrong either. A reader who wrote none of the changes gave the ver
 | Both random histories, `library-members-raft-rs` | They vouch for a member that says it is the only voter, but never for a disk that they rolled back. | As strict |
 | `library-members-openraft` | It vouched for all after 5 s without a write, if any member was in doubt. | **Weaker:** that could hide a member that is stuck beside a leader. It now vouches only if nobody leads |
 | The tests of the probation, and the histories without a gate | Deleted with their mechanisms. `copies.rs` has the moves. | As strict for an original that has stopped. One that runs on is no longer protected |
+
+## Tests of last copies and hashes
+
+These were not wrong. A rule has replaced their expected result. Someone who wrote none of the changes has read each.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `a_short_value_that_the_memory_has_corrupted_is_not_served` | It expected a panic for a wrong value. The entry must now stay out of the recent rows. | As strict. It also covers keys. |
+| `no_interleaving_of_repairs_and_faults_*` | It runs with and without hashes in the rows. Without them, a value that one member alone has may be refused, and is put again. | As strict with hashes, which every new row has. Without them it asks for less availability, as the rule does, and still for no loss and no wrong value. |
+| `a_value_that_no_member_can_read_during_its_conversion_*` | The others wait for a second disk. | As strict. It adds that nothing is called lost meanwhile. |
+| `a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_not_lost` | The emptied log goes eventually, and not with the installation. | As strict about the value. The log must still go. |
+| `a_node_with_bad_memory_gives_no_wrong_answer` | The bit flips after the checks. | Still an expected failure, for the case that the guarantees name. |
+| `version_5_keeps_its_bytes_and_its_hashes` | Its payload passes through `written_at`, and a head may have 8 more bytes. | As strict. Those are the bytes that a cluster of version 11 gets. |

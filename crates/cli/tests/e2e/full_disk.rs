@@ -757,3 +757,23 @@ async fn a_tight_disk_drops_no_entry_whose_value_is_damaged_in_the_state() {
         cluster.assert_nothing_is_lost().await;
     }
 }
+
+/// The log waits for the repair of the first file, and the room for that repair would come only from a trim.
+#[tokio::test]
+async fn a_full_disk_finds_room_to_repair_the_file_that_holds_its_log() {
+    let Some(mut rig) = Rig::start_with(1, 512, "--segment-size 16MiB --log-retain 1GiB").await
+    else {
+        return;
+    };
+    let cluster = &mut rig.cluster;
+    cluster.write(100, 256 << 10).await;
+    cluster.nodes[0].stop().await;
+    for slots in state_files(&cluster.nodes[0], "slots") {
+        fs::write(&slots, vec![0; fs::metadata(&slots).unwrap().len() as usize]).unwrap();
+    }
+    rig.disks[0].fill();
+    rig.disks[0].give_back(2 << 20);
+    cluster.start_all().await;
+    cluster.nodes[0].await_status("a shorter log", |it| it.first_index > 60).await;
+    cluster.assert_nothing_is_lost().await;
+}

@@ -23,6 +23,18 @@ macro_rules! store {
             BelieveAnyPeer,
             /// A repair that has no hash takes the only copy on one peer's word.
             BelieveSolePeer,
+            /// A rewrite takes the hashes in the only list on one peer's word.
+            BelieveSoleList,
+            /// A value that was given up is taken back without a look at its holder's stored hash.
+            BelieveUnlistedLastCopy,
+            /// A transfer takes a value that has no hash from one reply.
+            BelieveDonorOnce,
+            /// The log drops entries before the state's copies have been read.
+            TrimUnchecked,
+            /// The log drops the entries of a damaged file.
+            TrimDamaged,
+            /// An emptied log is deleted although the state's copies of its entries are damaged.
+            DeleteNeededLog,
             /// A value is called lost although a member has not answered.
             GiveUpValueUnheard,
             /// A rewrite gives the corrupt bytes of a lost value a hash that they match.

@@ -62,7 +62,7 @@ mod store;
 mod survey;
 mod tally;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod tombstones;
 mod writer;
 

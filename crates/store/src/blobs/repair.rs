@@ -330,6 +330,7 @@ impl Repair<'_> {
 
     /// Whether a member has stored the hash of `value`, and none has another.
     fn is_listed(&self, id: ValueId, value: &[u8], waiter: Waiter) -> bool {
+        mutant!(BelieveUnlistedLastCopy => return true);
         let mut checks = Vec::new();
         // A peer lists nothing for a horizon that it has collected beyond, or has yet to reach.
         for horizon in [self.catalog.collected(), self.catalog.buffered_through()] {
@@ -462,6 +463,13 @@ impl Repair<'_> {
                 Err(Fate::Lost) if !salvaged.has_unreadable_part => {
                     self.complete_from_rows(file, &salvaged, tombstones)?
                 }
+                // The log keeps this file's entries, so a silent member would fill the disk. Our rows lack only
+                // the history, which a short disk gives up anyway, and any hashes that a peer may yet supply.
+                Err(_) if self.catalog.context().free_space.is_short() => {
+                    Some(self.complete_from_rows(file, &salvaged, tombstones)?)
+                        .filter(|(_, slots)| slots.iter().all(Slot::has_check))
+                        .ok_or_else(|| unrepaired(file))?
+                }
                 Err(_) => return Err(unrepaired(file)),
             };
             place.insert(Relisted {
@@ -562,6 +570,7 @@ impl Repair<'_> {
         let is_agreed = list.is_ok();
         let mut list = list
             .or_else(|so_far| claims.undisputed(answered, SlotList::merge).ok_or(fate(so_far)))?;
+        mutant!(BelieveSoleList => return Ok(list));
         if !is_agreed {
             let unconfirmed = list.slots.iter_mut().filter(|it| !own_checks.contains(&it.2));
             unconfirmed.for_each(|(.., check)| *check = NO_CHECK);

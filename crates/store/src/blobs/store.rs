@@ -281,10 +281,11 @@ impl BlobStore {
         (after < through && file.first() <= through).then(|| (file.last(), file.record().files()))
     }
 
-    /// The first entry of the first file with such entries that is known to be damaged.
-    pub fn first_damaged_between(&self, after: Index, through: Index) -> Option<Index> {
+    /// The first entry, and the size of the values, of the first file with such entries that is known to be damaged.
+    pub fn first_damaged_between(&self, after: Index, through: Index) -> Option<(Index, u64)> {
         let mut records = self.records_between(after, through).into_iter();
-        records.find(|it| self.catalog.damage().is_damaged(it.number)).map(|it| it.first)
+        let damaged = records.find(|it| self.catalog.damage().is_damaged(it.number))?;
+        Some((damaged.first, damaged.value_bytes))
     }
 
     /// Whether one of those files is known to be damaged, or a value of those entries is missing.

@@ -38,6 +38,11 @@ impl FreeSpace {
         self.is_short().then(|| self.free_bytes.load(Relaxed).saturating_sub(SLACK_BYTES) / 5 * 4)
     }
 
+    /// The free space with which there is [room](Self::room_bytes) for blobs of this size.
+    pub fn needed_for(blob_bytes: u64) -> u64 {
+        blob_bytes.div_ceil(4) * 5 + SLACK_BYTES
+    }
+
     pub fn is_short(&self) -> bool {
         self.is_short.load(Relaxed)
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidemark_disk::Stat;
 use tidemark_log::{Emptied, Index, Op, Reader};
+use tidemark_mutant::mutant;
 use tidemark_scheduler::Class;
 
 use super::Store;
@@ -13,6 +14,7 @@ use crate::database::Database;
 use crate::database::recheck::Extent;
 use crate::error::StoreError;
 use crate::files::checksum::FileInfo;
+use crate::files::space::FreeSpace;
 use crate::repair::scrub::Scrub;
 use crate::rows::rocks::table_checksums;
 
@@ -35,13 +37,15 @@ impl Store {
         if wanted <= base {
             return wanted;
         }
+        mutant!(TrimUnchecked => return wanted);
         let database = self.database();
         let checked = database.recheck.ask(base, wanted);
         if checked < wanted {
             self.rechecker.request(&database);
         }
+        mutant!(TrimDamaged => return checked);
         let first_damaged = database.blobs.first_damaged_between(base, checked);
-        first_damaged.map_or(checked, |first| first - 1)
+        first_damaged.map_or(checked, |(first, _)| first - 1)
     }
 
     /// Starts to check the state's copies of what is in the emptied logs that its snapshot covers. Those logs are
@@ -55,12 +59,22 @@ impl Store {
         }
     }
 
+    /// The free space that the next repair needs, if a log is waiting for that. Until then no trim gives any back.
+    pub fn held_log_repair_bytes(&self) -> u64 {
+        let Some(log) = self.factory.context.log.get() else { return 0 };
+        let database = self.database();
+        let after = database.recheck.emptied_held().map_or(log.terms().base().index, |it| it.0);
+        let damaged = database.blobs.first_damaged_between(after, self.snapshot_position().index);
+        damaged.map_or(0, |(_, bytes)| FreeSpace::needed_for(bytes))
+    }
+
     /// What an operator should know, if old entries take the room of a disk that is short of it.
     pub fn held_log_warning(&self) -> Option<String> {
         let log = self.factory.context.log.get().filter(|_| self.is_short_of_space())?;
         let (database, base) = (self.database(), log.terms().base().index);
         let damaged = database.blobs.first_damaged_between(base, self.snapshot_position().index);
-        let first = database.recheck.emptied_held().map(|(after, _)| after + 1).or(damaged)?;
+        let held = database.recheck.emptied_held().map(|(after, _)| after + 1);
+        let first = held.or(damaged.map(|(first, _)| first))?;
         Some(format!(
             "its disk is short of space, but it keeps its log from entry {first} on, because that may \
              have the last copies of damaged values. Make room, or end that damage"
@@ -102,6 +116,7 @@ fn delete_emptied_unless_needed(
     if !is_read {
         return Ok(());
     }
+    mutant!(DeleteNeededLog => drop(log.delete_emptied(through)));
     let is_needed = database.blobs.has_damage_between(after, through);
     database.recheck.set_emptied_held(is_needed.then_some(extent));
     if !is_needed && let Err(error) = log.delete_emptied(through) {

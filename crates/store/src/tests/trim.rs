@@ -71,7 +71,7 @@ impl Stopped {
 }
 
 #[test]
-fn a_trim_ends_before_the_first_damaged_file_whether_or_not_the_disk_is_short() {
+pub(crate) fn a_trim_ends_before_the_first_damaged_file_whether_or_not_the_disk_is_short() {
     for (is_short, extension) in [(false, ".slots"), (true, ".slots"), (true, ".values")] {
         let stopped = Stopped::new(false);
         stopped.flip_in_last(extension);
@@ -84,6 +84,7 @@ fn a_trim_ends_before_the_first_damaged_file_whether_or_not_the_disk_is_short() 
         let limit = stopped.limit(&store);
         assert!((Index(140)..stopped.last.index).contains(&limit), "{limit}");
         assert_eq!(store.held_log_warning().is_some(), is_short);
+        assert!(store.held_log_repair_bytes() > 0);
     }
 }
 
@@ -100,7 +101,7 @@ fn values_that_are_the_logs_own_segments_are_not_read_but_their_slots_are() {
 }
 
 #[test]
-fn an_emptied_log_goes_only_once_the_state_has_been_found_to_need_none_of_it() {
+pub(crate) fn an_emptied_log_goes_only_once_the_state_has_been_found_to_need_none_of_it() {
     for damaged in [None, Some(".slots"), Some(".sst")] {
         let stopped = Stopped::new(false);
         stopped.log.reader().keep_emptied(Index(0)).unwrap();

@@ -256,6 +256,7 @@ impl<'a> Session<'a> {
     /// Whether the first donor gives the same `holding` a second time. No hash covers a value that it has listed
     /// without one, so a bit that flipped on the way would otherwise be hashed here, and served for good.
     fn sends_again(&self, slot: &Slot, holding: &Holding<Bytes>) -> Result<bool, StoreError> {
+        mutant!(BelieveDonorOnce => return Ok(true));
         let request = ValueRequest::Values(vec![(slot.id, slot.len)]);
         let reply = self.ask_donor(0, &StateRequest::Values(self.checkpoint, request))?;
         Ok(

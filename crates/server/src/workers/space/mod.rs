@@ -308,11 +308,12 @@ impl Worker {
         if space < Space::Critical && missing_bytes > 0 {
             self.ballast.fill(budget.ballast_bytes());
         }
-        // Space comes back only after a snapshot, so there must be room for one. The last eighth
-        // of the ballast is for a restart.
+        // Space comes back only after a snapshot, and after the repair of a file that holds the log, so there must be
+        // room for those. The last eighth of the ballast is for a restart.
+        let repair_bytes = || if self.has_two_disks { 0 } else { store.held_log_repair_bytes() };
+        let snapshot_bytes = stats.snapshot_space_bytes - unwritten_bytes;
         if space == Space::Critical
-            && free_bytes
-                < WORKING_BYTES + fetch_bytes + stats.snapshot_space_bytes - unwritten_bytes
+            && free_bytes < WORKING_BYTES + fetch_bytes + snapshot_bytes + repair_bytes()
             && self.ballast.bytes() > budget.ballast_bytes() / 8
         {
             self.ballast.release_half();

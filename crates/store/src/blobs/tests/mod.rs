@@ -4,7 +4,7 @@
 //! durable only after [`BlobStore::prepare_snapshot`] has returned.
 
 mod collector;
-mod repair;
+pub(crate) mod repair;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};

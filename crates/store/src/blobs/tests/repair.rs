@@ -397,7 +397,7 @@ fn slots_are_not_rebuilt_from_the_only_list_if_our_rows_have_other_hashes() {
 
 /// Every member has answered, and neither they nor our row contradict that peer.
 #[test]
-fn a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy() {
+pub(crate) fn a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy() {
     for byte in 0..SLOT_BYTES as u64 {
         let cluster = Cluster::filled();
         cluster.node(0).corrupt_slot(value(3), byte);
@@ -412,7 +412,7 @@ fn a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy() {
 
 /// Node 1 has stored other bytes under a hash of their own, and only it can still list or send that value.
 #[test]
-fn neither_a_read_nor_a_rewrite_takes_bytes_and_their_hash_on_one_word() {
+pub(crate) fn neither_a_read_nor_a_rewrite_takes_bytes_and_their_hash_on_one_word() {
     let (mut cluster, mut other) = (Cluster::filled(), Cluster::filled());
     cluster.model.run(&put("20", vec![1; 300])).unwrap();
     other.model.run(&put("20", vec![2; 300])).unwrap();
@@ -543,6 +543,28 @@ fn no_value_is_given_up_while_a_member_is_silent_and_the_damage_outlives_a_resta
 
     cluster.set_reachable(&[2], true);
     cluster.assert_repairs(0);
+}
+
+/// The log keeps the entries of a damaged file, so a repair that waited for that member would fill the disk.
+#[test]
+fn slots_are_rebuilt_beside_a_silent_member_once_the_disk_is_short_unless_that_gives_up_a_hash() {
+    for (have_rows_hashes, is_unreadable) in [(true, false), (true, true), (false, false)] {
+        let cluster = Cluster::filled();
+        cluster.set_reachable(&[2], false);
+        let mut node = cluster.node(0);
+        node.tombstones.have_rows_hashes = have_rows_hashes;
+        let (path, _, offset) = node.place(value(3));
+        let damage = if is_unreadable { FaultDisk::spoil_sector } else { FaultDisk::flip_bit };
+        damage(&node.disk, &path.with_extension("slots"), offset).unwrap();
+        node.scrub();
+        assert_eq!(node.collect().damaged_files, 1);
+
+        node.blobs.context().free_space.set(1 << 30, true);
+        assert_eq!(node.collect().damaged_files, u64::from(!have_rows_hashes));
+        drop(node);
+        cluster.set_reachable(&[2], !have_rows_hashes);
+        cluster.assert_repairs(0);
+    }
 }
 
 #[test]
@@ -1070,7 +1092,8 @@ fn another_value_with_the_crc_of_a_lost_one_is_refused_until_its_key_is_put_agai
 }
 
 #[test]
-fn the_last_copy_of_a_value_that_the_others_have_given_up_must_match_the_hash_of_its_holder() {
+pub(crate) fn the_last_copy_of_a_value_that_the_others_have_given_up_must_match_the_hash_of_its_holder()
+ {
     let cluster = Cluster::filled();
     for number in [0, 2] {
         cluster.node(number).blobs.downgrade();

@@ -7,6 +7,7 @@ use parking_lot::Condvar;
 use tidemark_kv::Progress;
 
 use super::*;
+use crate::slot::NO_CHECK;
 use crate::tests::{make_unreachable, remove_hashes_from_rows};
 use crate::{FileInfo, Listing, REQUESTS_MAX};
 
@@ -368,6 +369,30 @@ fn a_disk_that_returns_keeps_and_supplies_a_value_of_which_the_others_have_only_
             cluster.nodes[1].store().damage().warning().is_none()
         });
         assert_eq!(cluster.unreadable(1), []);
+    }
+}
+
+/// The donor has got the value back since it listed it, so only a second reply shows a bit that flipped on the way.
+#[test]
+pub(super) fn a_value_that_was_listed_without_a_hash_is_not_taken_from_one_reply() {
+    for bad_reply in [0, 1] {
+        let (cluster, replies) = (with_rows(Rows::WithoutHashes, 1..2), AtomicUsize::new(0));
+        let wire = cluster.wire(&[1]).bending(|_, encoded| match StateReply::decode(encoded) {
+            Some(StateReply::Values(ValueReply::Slots(Holding::Intact(mut list)))) => {
+                list.slots.iter_mut().take(1).for_each(|(.., check)| *check = NO_CHECK);
+                *encoded = StateReply::Values(ValueReply::Slots(Holding::Intact(list))).encode();
+            }
+            Some(StateReply::Values(ValueReply::Values(values)))
+                if !values.is_empty() && replies.fetch_add(1, SeqCst) == bad_reply =>
+            {
+                falsify_a_value(encoded);
+            }
+            _ => {}
+        });
+        let staged = cluster.fetch(0, &wire).unwrap();
+        assert_eq!(cluster.nodes[0].store().install(staged), Ok(true));
+        assert_eq!(cluster.unreadable(0), []);
+        assert!(replies.load(SeqCst) > bad_reply + 1);
     }
 }
 
