@@ -57,3 +57,10 @@ No test, limit or seed was changed. We ran two of them on two cores beside 200 b
 
 All 2,074 tests of the workspace passed in their first run, beside other builds at a load of up to 240. That includes the run with collected segments, which had failed at a load over 200.
 A kernel without autogroups gives no such share, and neither does a container with a CPU cgroup of its own. There, only `nice` protects the nodes.
+
+## The first run with nothing beside it
+
+A fresh clone of `8882e21c` took 1,014 s on 32 cores, of which the build took 424 s. The host stole 18% and 44% of the CPU time in two samples, and other work ran beside its first minutes. So 15 minutes have not been shown.
+
+One test of 3,111 failed: `every_promise_is_kept_while_segments_are_shared_collected_and_used_again`, because a node did not catch up within 120 s. It had also failed at a load of 400. Alone it takes 34 s, and there it took 290 s, with calls of 2 s throughout.
+**An equal share for each test was our mistake:** it gives one core to a test that has two clusters, their disks and their load, and as much to each unit test. That test now runs alone, as the fault runs nearly did before, and the other fault runs get six shares. Its limits, load and seeds are unchanged.
