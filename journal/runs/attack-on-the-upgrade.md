@@ -33,3 +33,8 @@ One promise is weaker than at `5eeee02e`, on purpose: version 0.1 can no longer 
 ## Not tried
 
 A state of more than three million keys, a full disk at version 10, TLS in a mixed cluster, and Kubernetes' own API server.
+
+## At 40,000 writes/s
+
+One run of `record-staged-upgrade` on `d214966d` **reached no verdict.** We stopped it after 540 s, when it had got as far as `upgrade finish` and the load had ended. So the record was not judged, and the rows were not compared.
+Its 26 loads of 20 s saw no wrong answer, and no node logged a panic. The first four served about 39,700 writes/s, and the next fourteen fell from 34,000 to about 24,000. The host stole about a third of the CPU time in a sample at the end. We did not find out whether that explains the fall.
