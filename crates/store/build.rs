@@ -1,26 +1,30 @@
-//! Compiles the C++ that defines a rate limiter, a checksum, a table property, a memtable and the ends of blocks.
-//! RocksDB's C API can do none of those.
+//! Compiles the C++ that defines a rate limiter, a checksum, a table property, a memtable, the ends of blocks
+//! and reads that do not wait. RocksDB's C API can do none of those.
 
 fn main() {
-    const SOURCES: [&str; 5] = [
+    const SOURCES: [&str; 6] = [
         "src/rows/rocks/file_checksum.cc",
         "src/rows/rocks/handover.cc",
         "src/rows/rocks/label.cc",
         "src/rows/rocks/long_keys.cc",
+        "src/rows/rocks/unwaiting.cc",
         "src/rows/rocks/write_hook.cc",
     ];
     for source in SOURCES {
         println!("cargo::rerun-if-changed={source}");
     }
     let headers = std::env::var("DEP_ROCKSDB_INCLUDE").expect("RocksDB's build names its headers");
+    let is_macos = std::env::var("CARGO_CFG_TARGET_OS").is_ok_and(|it| it == "macos");
     // These flags must match RocksDB's own, because the classes derive from RocksDB's.
     cc::Build::new()
         .cpp(true)
         .std("c++20")
         .flag("-fno-rtti")
         .define("NDEBUG", "1")
-        .flag("-isystem")
-        .flag(headers)
+        .define("ROCKSDB_PLATFORM_POSIX", None)
+        .define(if is_macos { "OS_MACOSX" } else { "OS_LINUX" }, None)
+        .flag(format!("-isystem{headers}"))
+        .flag(format!("-isystem{headers}/.."))
         .files(SOURCES)
         .compile("rocks_extensions");
 }

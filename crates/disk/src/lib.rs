@@ -9,6 +9,7 @@ mod platform;
 mod real;
 mod seam;
 mod typed_path;
+mod waiting;
 
 pub use aligned::{AlignedBuf, BLOCK};
 #[cfg(feature = "test-util")]
@@ -16,3 +17,4 @@ pub use fault::{DirImage, Fault, FaultDisk, Restore};
 pub use real::RealDisk;
 pub use seam::{Disk, File, Lock, OpenMode, Stat};
 pub use typed_path::typed_path;
+pub use waiting::{OnMiss, may_wait, on_miss, read_cached, without_waiting};

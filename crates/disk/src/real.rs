@@ -6,12 +6,13 @@
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use crate::{BLOCK, Disk, File, Lock, OpenMode, Stat, platform};
+use crate::{BLOCK, Disk, File, Lock, OpenMode, Stat, platform, waiting};
 
 /// Entries may be confidential, so only the owner may use what is created here.
 const FILE_MODE: u32 = 0o600;
@@ -41,6 +42,7 @@ impl Drop for RealLock {
 
 impl Disk for RealDisk {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        waiting::may_wait()?;
         let mut options = fs::OpenOptions::new();
         options.read(true).write(!matches!(mode, OpenMode::Read | OpenMode::ReadDirect));
         options.create(mode == OpenMode::Create).mode(FILE_MODE);
@@ -128,6 +130,11 @@ impl Disk for RealDisk {
 
 impl File for RealFile {
     fn read_at(&self, offset: u64, buf: &mut [u8]) -> io::Result<usize> {
+        if self.direct {
+            waiting::may_wait()?;
+        } else if waiting::on_miss().is_some() {
+            return waiting::read_cached(self.file.as_fd(), offset, buf).map(|()| buf.len());
+        }
         let mut filled = 0;
         // A direct read that stops inside a block has met the end, and cannot go on from there.
         while filled < buf.len() && (!self.direct || filled.is_multiple_of(BLOCK)) {

@@ -90,3 +90,4 @@ pub use state::memory::MemoryState;
 pub use state::progress::{HASH_INTERVAL, Progress};
 pub use state::view::{History, Undo, UndoCursor, View};
 pub use state::writes::{Content, Membership, Opening, Write, Writes, writes_of};
+pub use tidemark_log::disk::OnMiss;

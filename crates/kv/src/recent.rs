@@ -323,6 +323,10 @@ impl<K: View> View for Patched<'_, K> {
     fn history(&self) -> Option<&dyn History> {
         self.keys.below.history().filter(|_| self.keys.below.applied() == self.applied)
     }
+
+    fn without_waiting<T>(&self, on_miss: crate::OnMiss, reads: impl FnOnce() -> T) -> Option<T> {
+        self.keys.below.without_waiting(on_miss, reads)
+    }
 }
 
 /// What lies beneath a patch that has every key of its request.

@@ -1,11 +1,13 @@
 //! The calls that only Linux has.
 
-use std::os::fd::AsRawFd;
+use std::io::IoSliceMut;
+use std::num::NonZeroU64;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::Path;
 use std::{fs, io};
 
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
-use rustix::io::retry_on_intr;
+use rustix::io::{ReadWriteFlags, retry_on_intr};
 use rustix::time::ClockId;
 
 pub(crate) const DIRECT_FLAG: Option<i32> = Some(OFlags::DIRECT.bits().cast_signed());
@@ -14,6 +16,32 @@ pub(crate) const UPTIME_CLOCK: ClockId = ClockId::Boottime;
 pub(crate) fn disable_read_ahead(file: &fs::File) {
     // It is only advice.
     let _ = rustix::fs::fadvise(file, 0, None, Advice::Random);
+}
+
+/// Whether the page cache has all these bytes. It says no before Linux 6.5, and where the call is forbidden.
+pub(crate) fn is_cached(file: BorrowedFd<'_>, offset: u64, len: usize) -> bool {
+    /// Its number is the same on every architecture that Tidemark runs on.
+    const CACHESTAT: libc::c_long = 451;
+    let (range, mut pages) = ([offset, len as u64], [0_u64; 5]);
+    #[expect(unsafe_code, reason = "rustix does not wrap this system call")]
+    // SAFETY: The two arrays have the layouts of `cachestat_range` and `cachestat`, and outlive the call.
+    let (status, page_bytes) = unsafe {
+        let status = libc::syscall(CACHESTAT, file.as_raw_fd(), &range, &mut pages, 0);
+        (status, libc::sysconf(libc::_SC_PAGESIZE) as u64)
+    };
+    status == 0 && pages[0] >= (offset % page_bytes + len as u64).div_ceil(page_bytes)
+}
+
+/// Whether it has filled `buf` without waiting. FUSE and tmpfs never do.
+pub(crate) fn read_at_once(file: BorrowedFd<'_>, offset: u64, buf: &mut [u8]) -> bool {
+    let len = buf.len();
+    rustix::io::preadv2(file, &mut [IoSliceMut::new(buf)], offset, ReadWriteFlags::NOWAIT)
+        == Ok(len)
+}
+
+pub(crate) fn start_read(file: BorrowedFd<'_>, offset: u64, len: usize) {
+    // It is only advice.
+    let _ = rustix::fs::fadvise(file, offset, NonZeroU64::new(len as u64), Advice::WillNeed);
 }
 
 pub(crate) fn evict_from(file: &fs::File, offset: u64) -> io::Result<()> {

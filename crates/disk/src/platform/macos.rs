@@ -4,6 +4,7 @@
 //! cache. So after a failed fsync, restart the machine before opening the log again: the cache may
 //! hold entries that the disk does not.
 
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::process::Command;
 use std::sync::OnceLock;
@@ -16,6 +17,16 @@ pub(crate) const DIRECT_FLAG: Option<i32> = None;
 pub(crate) const UPTIME_CLOCK: ClockId = ClockId::Monotonic;
 
 pub(crate) fn disable_read_ahead(_file: &fs::File) {}
+
+pub(crate) fn is_cached(_file: BorrowedFd<'_>, _offset: u64, _len: usize) -> bool {
+    false
+}
+
+pub(crate) fn read_at_once(_file: BorrowedFd<'_>, _offset: u64, _buf: &mut [u8]) -> bool {
+    false
+}
+
+pub(crate) fn start_read(_file: BorrowedFd<'_>, _offset: u64, _len: usize) {}
 
 #[expect(clippy::unnecessary_wraps, reason = "it can fail on Linux")]
 pub(crate) fn evict_from(_file: &fs::File, _offset: u64) -> io::Result<()> {

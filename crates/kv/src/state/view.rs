@@ -1,6 +1,7 @@
 //! A consistent view of the keys, and of what is kept of their past.
 
 use bytes::Bytes;
+use tidemark_log::disk::OnMiss;
 use tidemark_log::{Index, Position};
 
 use crate::auth::Policy;
@@ -18,6 +19,14 @@ pub trait View: Keys {
     fn history(&self) -> Option<&dyn History> {
         None
     }
+
+    /// Runs `reads` of this view, and returns their result unless one of them would have waited for the disk.
+    ///
+    /// Such a read fails as [`Refusal::StateUnreadable`], and harms nothing. The caller must undo whatever else
+    /// `reads` has done, and repeat it on a thread that may wait. Only that thread reports damage.
+    fn without_waiting<T>(&self, _: OnMiss, reads: impl FnOnce() -> T) -> Option<T> {
+        Some(reads())
+    }
 }
 
 impl<V: View> View for &V {
@@ -31,6 +40,10 @@ impl<V: View> View for &V {
 
     fn history(&self) -> Option<&dyn History> {
         V::history(self)
+    }
+
+    fn without_waiting<T>(&self, on_miss: OnMiss, reads: impl FnOnce() -> T) -> Option<T> {
+        V::without_waiting(self, on_miss, reads)
     }
 }
 

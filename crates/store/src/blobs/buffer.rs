@@ -48,6 +48,7 @@ impl Blob {
         if slot.matches(&self.bytes) {
             return Some(self.bytes.clone());
         }
+        tidemark_disk::may_wait().ok()?;
         tracing::error!(
             "a value of entry {} is corrupt in memory; reading it from the log",
             self.id.index

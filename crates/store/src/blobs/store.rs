@@ -23,7 +23,7 @@ use super::list::{self, BlobList, BlobRecord, LIST_FILE};
 use super::peers::{ValueReply, ValueRequest};
 use super::repair::Repair;
 use super::tombstones::BlobTombstones;
-use crate::error::StoreError;
+use crate::error::{At, StoreError};
 use crate::files::checksum::FileInfo;
 use crate::files::durable;
 use crate::slot::SlotChecker;
@@ -157,6 +157,7 @@ impl BlobStore {
                     let count = wanted.partition_point(|wanted| wanted.id.index <= file.last());
                     let wanted = &mut wanted[..count];
                     if self.open_files.keep_open(&file).and_then(|()| file.read(wanted)).is_err() {
+                        tidemark_disk::may_wait().at(self.catalog.path())?;
                         Repair { catalog: &self.catalog }.read(&file, wanted, check_in_row)?;
                     }
                     count

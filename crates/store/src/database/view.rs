@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_kv::auth::Policy;
 use tidemark_kv::{
-    Clears, Cost, History, Keys, Membership, Meta, Meter, Opening, Progress, Quarantine, Refusal,
-    Row, Span, Table, Undo, UndoCursor, ValueId, View, Visitor,
+    Clears, Cost, History, Keys, Membership, Meta, Meter, OnMiss, Opening, Progress, Quarantine,
+    Refusal, Row, Span, Table, Undo, UndoCursor, ValueId, View, Visitor,
 };
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
@@ -340,6 +340,11 @@ impl View for StoreView {
 
     fn history(&self) -> Option<&dyn History> {
         Some(self)
+    }
+
+    /// It may still wait for RocksDB's mutex, which is held for some tens of milliseconds after a checkpoint of 2 TB.
+    fn without_waiting<T>(&self, on_miss: OnMiss, reads: impl FnOnce() -> T) -> Option<T> {
+        tidemark_disk::without_waiting(on_miss, reads)
     }
 }
 

@@ -26,6 +26,7 @@ mod tables;
 mod transfer;
 mod trim;
 mod unswept;
+mod unwaiting;
 mod views;
 
 use std::path::{Path, PathBuf};

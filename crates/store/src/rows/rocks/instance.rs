@@ -458,8 +458,11 @@ impl Rocks {
 
     /// Like [`Self::fail`], except that a read which found no free descriptor may be tried again.
     /// Otherwise a flood of connections could stop the node. A bad value is no failure either.
+    ///
+    /// Nor is any error of a thread that may not wait. That counts as a miss, and the read is repeated by one that may.
     pub fn fail_read(&self, error: StoreError) -> StoreError {
         match &error {
+            _ if tidemark_disk::may_wait().is_err() => error,
             StoreError::Io { detail, .. } if detail.contains("Too many open files") => error,
             StoreError::Unrepaired { .. } | StoreError::ValueLost { .. } => error,
             _ => self.fail(error),

@@ -28,6 +28,7 @@ mod sealed;
 mod table;
 pub(crate) mod undo;
 pub(crate) mod undo_record;
+mod unwaiting;
 mod view;
 mod write_hook;
 

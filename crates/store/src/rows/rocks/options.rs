@@ -9,7 +9,7 @@ use rust_rocksdb::{
 };
 use tidemark_scheduler::Class;
 
-use super::{file_checksum, long_keys, write_hook};
+use super::{file_checksum, long_keys, unwaiting, write_hook};
 use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
 use crate::error::{At, StoreError};
 
@@ -69,6 +69,7 @@ pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
 
     let mut options = Options::default();
     options.set_block_based_table_factory(&table);
+    unwaiting::add_to(&mut options);
     options.set_paranoid_checks(true);
     // A block's checksum is verified only as it enters the cache, where it may stay for months.
     options.set_block_protection_bytes_per_key(CACHED_RECORD_CHECK_BYTES);
@@ -136,9 +137,7 @@ fn set_background_work(
     config: &StoreConfig,
     options: &mut Options,
 ) -> Result<(), rust_rocksdb::Error> {
-    let mut env = Env::new()?;
-    env.lower_thread_pool_cpu_priority();
-    options.set_env(&env);
+    Env::new()?.lower_thread_pool_cpu_priority();
     // RocksDB gives a quarter of these, and at least one, to flushes.
     options.set_max_background_jobs(int(config.compaction_threads + 1));
     options.set_avoid_unnecessary_blocking_io(true);

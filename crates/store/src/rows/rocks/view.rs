@@ -4,7 +4,10 @@ use std::ops::{Deref, Range};
 use std::path::Path;
 use std::sync::Arc;
 
-use rust_rocksdb::{DB, DBPinnableSlice, DBRawIterator, ErrorKind, ReadOptions, Snapshot};
+use rust_rocksdb::{
+    DB, DBPinnableSlice, DBRawIterator, ErrorKind, ReadOptions, ReadTier, Snapshot,
+};
+use tidemark_disk::OnMiss;
 use tidemark_mutant::mutant;
 
 use crate::error::{At, StoreError};
@@ -26,20 +29,32 @@ self_cell::self_cell!(
 /// RocksDB's tables, without any that are added later.
 pub(super) struct Tables {
     options: ReadOptions,
+    /// The same, for a thread that [keeps to the block cache](keeps_to_block_cache).
+    cached_options: ReadOptions,
     pinned: Pinned,
 }
 
 impl Tables {
     pub fn of(db: &Arc<DB>) -> Arc<Self> {
         let pinned = Pinned::new(db.clone(), |db| db.snapshot());
-        let mut options = ReadOptions::default();
-        options.set_snapshot(pinned.borrow_dependent());
-        Arc::new(Self { options, pinned })
+        let [options, cached_options] = [ReadTier::All, ReadTier::BlockCache].map(|tier| {
+            let mut options = ReadOptions::default();
+            options.set_snapshot(pinned.borrow_dependent());
+            options.set_read_tier(tier);
+            options
+        });
+        Arc::new(Self { options, cached_options, pinned })
     }
 
     fn path(&self) -> &Path {
         self.pinned.borrow_owner().path()
     }
+}
+
+/// A thread that no disk may hold up does not go past the block cache. Beyond that, it could wait for the lock of a table
+/// that another thread is opening.
+fn keeps_to_block_cache() -> bool {
+    tidemark_disk::on_miss() == Some(OnMiss::GiveUp)
 }
 
 /// The records at one moment. It keeps its memtables in memory, so hold it for a request and no longer.
@@ -86,7 +101,8 @@ impl RecordView {
         if let Some(version) = self.memtables.iter().rev().find_map(|memtable| memtable.get(key)) {
             return Ok(version.value().map(Value::InMemory));
         }
-        let Tables { options, pinned } = &*self.tables;
+        let Tables { options, cached_options, pinned } = &*self.tables;
+        let options = if keeps_to_block_cache() { cached_options } else { options };
         let found = pinned.borrow_owner().get_pinned_opt(key, options);
         Ok(found.at(self.tables.path())?.map(Value::InTable))
     }
@@ -286,6 +302,9 @@ impl Cursor<'_> {
             options.set_iterate_upper_bound(self.end.clone());
             options.set_max_skippable_internal_keys(self.skips_max as u64);
             options.fill_cache(self.purpose != Purpose::Background);
+            if keeps_to_block_cache() {
+                options.set_read_tier(ReadTier::BlockCache);
+            }
             self.view.tables.pinned.borrow_dependent().raw_iterator_opt(options)
         });
         match table_move {
@@ -298,7 +317,11 @@ impl Cursor<'_> {
         mutant!(EndScanAtBadBlock => if status.as_ref().is_err_and(|it| it.kind() == ErrorKind::Corruption) {
             return Ok(None);
         });
-        if status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete) {
+        // A block that is not in the cache gives the same kind of error.
+        let is_long_run = |error: &rust_rocksdb::Error| {
+            error.kind() == ErrorKind::Incomplete && error.as_ref().contains("keys skipped")
+        };
+        if status.as_ref().is_err_and(is_long_run) {
             self.limit_skips(self.skips_max.saturating_mul(4));
             return Ok(Some(self.skips_max));
         }

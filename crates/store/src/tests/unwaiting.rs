@@ -1,0 +1,80 @@
+//! Reads that must not wait for the disk give the right answer or none, and never harm the store.
+
+use tempfile::TempDir;
+use tidemark_kv::{Keys, OnMiss, Table, View};
+
+use super::{History, Serial, contents, files, flip, open, put};
+use crate::Store;
+
+const MODES: [OnMiss; 2] = [OnMiss::GiveUp, OnMiss::StartRead];
+
+fn evict(dir: &TempDir) {
+    for path in files(dir.path()) {
+        let file = std::fs::File::open(path).into_iter();
+        file.for_each(|it| _ = rustix::fs::fadvise(it, 0, None, rustix::fs::Advice::DontNeed));
+    }
+}
+
+/// A store that has just been opened, with a thousand keys in its tables and nothing in any cache.
+fn cold() -> (TempDir, Store, Serial) {
+    let (dir, mut model) = (TempDir::new().unwrap(), Serial::default());
+    let store = open(dir.path());
+    store.apply(&model.fill(&mut fastrand::Rng::with_seed(1), 3000)).unwrap();
+    store.snapshot_and_wait().unwrap();
+    drop(store);
+    let store = open(dir.path());
+    evict(&dir);
+    (dir, store, model)
+}
+
+#[test]
+fn what_has_just_been_applied_is_read_at_once() {
+    let (_dir, store, mut model) = cold();
+    model.run(&put("slot", vec![7; 1000])).unwrap();
+    store.apply(&model.log[model.log.len() - 1..]).unwrap();
+    let view = store.view();
+    for mode in MODES {
+        let found = view.without_waiting(mode, || view.find_value(Table::Keys, b"slot"));
+        assert_eq!(found, Some(Ok(Some(vec![7; 1000].into()))));
+    }
+}
+
+#[test]
+fn a_cold_read_gives_nothing_or_what_a_read_that_waits_gives() {
+    for mode in MODES {
+        let (_dir, store, model) = cold();
+        let view = store.view();
+        assert!(view.without_waiting(mode, || contents(&view)).is_none());
+        let (mut misses, mut second_hits) = (0, 0);
+        for key in (0..1100).map(|it| format!("key{it}")) {
+            let find = || view.find_value(Table::Keys, key.as_bytes());
+            let (first, waited) = (view.without_waiting(mode, find), find());
+            let second = view.without_waiting(mode, find);
+            assert!(
+                waited.is_ok() && [&first, &second].into_iter().flatten().all(|it| *it == waited)
+            );
+            misses += usize::from(first.is_none());
+            second_hits += usize::from(first.is_none() && second.is_some());
+        }
+        assert!(misses > 0 && second_hits > 0, "{misses} misses, {second_hits} hits after one");
+        store.poll().unwrap();
+        model.assert_prefix(&store);
+    }
+}
+
+#[test]
+fn damage_is_left_to_a_read_that_may_wait() {
+    for mode in MODES {
+        let (dir, store, _) = cold();
+        for path in
+            files(dir.path()).iter().filter(|it| it.extension().is_some_and(|it| it == "sst"))
+        {
+            flip(path, std::fs::metadata(path).unwrap().len() / 2);
+        }
+        let view = store.view();
+        let keys = || view.scan(Table::Keys, tidemark_kv::Span::From(b""), &mut |_| Ok(()));
+        assert_eq!(view.without_waiting(mode, keys), None);
+        store.poll().unwrap();
+        assert!(keys().is_err() && store.poll().is_err_and(|it| it.is_damage()));
+    }
+}
