@@ -23,6 +23,6 @@ mod sizes;
 pub mod sweep;
 
 pub use latency::Percentiles;
-pub use load::{Answer, Backend, Call, ComputedKeys, Load, Operation, Plan, Traffic};
+pub use load::{Answer, Backend, Call, ComputedKeys, Load, Mix, Operation, Plan, Traffic};
 pub use report::{Check, Event, Outcome, Point, Report, RequestStats};
 pub use sizes::{SizeDistribution, Workload};

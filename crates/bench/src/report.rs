@@ -39,6 +39,8 @@ pub struct Report {
     pub wrong_answers: u64,
     /// Descriptions of the first few wrong answers.
     pub wrong_examples: Vec<String>,
+    /// The number of claims that found their slot taken, with those of the warm-up.
+    pub lost_claims: u64,
     /// The number of keys that were read and checked after the load.
     pub read_back: u64,
     /// The reason why the keys could not be read back, if they could not.
@@ -258,9 +260,9 @@ impl fmt::Display for Report {
         for example in &self.wrong_examples {
             writeln!(f, "  WRONG    {example}")?;
         }
-        let Self { wrong_answers, read_back, terms, .. } = self;
+        let Self { wrong_answers, lost_claims, read_back, terms, .. } = self;
         write!(f, "  checked  {wrong_answers} wrong answers, {read_back} keys read back, ")?;
-        write!(f, "terms {terms:?}")
+        write!(f, "{lost_claims} claims lost, terms {terms:?}")
     }
 }
 

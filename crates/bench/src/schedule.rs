@@ -12,21 +12,52 @@ use rustix::time::{
 };
 use tokio::net::unix::pipe;
 
-/// The part of each second that a burst takes.
-pub(crate) const BURST_SHARE: f64 = 0.1;
 /// A sender that is behind still yields to incoming answers after this many requests.
 const FIRINGS_IN_A_ROW_MAX: usize = 64;
 
-/// Times since the start, `rate` a second, and `burst` times as many in each second's last 100 ms.
+/// The rate is `factor` times as high for the last `length` of each `period`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bursts {
+    pub factor: f64,
+    pub length: Duration,
+    pub period: Duration,
+}
+
+impl Bursts {
+    pub const NONE: Self =
+        Self { factor: 1.0, length: Duration::ZERO, period: Duration::from_secs(1) };
+
+    /// The rate so many seconds after the start, as a multiple of that between bursts.
+    pub fn factor_at(self, seconds: f64) -> f64 {
+        let left = self.period.as_secs_f64() - seconds % self.period.as_secs_f64();
+        if left <= self.length.as_secs_f64() { self.factor } else { 1.0 }
+    }
+
+    /// Likewise the mean rate.
+    pub fn mean_factor(self) -> f64 {
+        1.0 + (self.factor - 1.0) * self.length.div_duration_f64(self.period)
+    }
+
+    /// Likewise the rate that lasts for a second or more. A sender must keep up with that.
+    pub fn lasting_factor(self) -> f64 {
+        let lasts = self.length >= self.period.min(Duration::from_secs(1));
+        if lasts { self.factor } else { 1.0 }
+    }
+}
+
+/// Times since the start, `rate` a second between the bursts.
 ///
 /// Each falls at random within its own slot. So threads never march in step, and yet a long gap
 /// between acknowledgements is never the schedule's doing, as it could be with Poisson arrivals.
-pub(crate) fn schedule(rate: f64, burst: f64, length: Duration) -> impl Iterator<Item = Duration> {
+pub(crate) fn schedule(
+    rate: f64,
+    bursts: Bursts,
+    length: Duration,
+) -> impl Iterator<Item = Duration> {
     let mut rng = fastrand::Rng::new();
     let mut slot_start = 0.0_f64;
     std::iter::repeat_with(move || {
-        let bursting = slot_start.fract() >= 1.0 - BURST_SHARE;
-        let slot = 1.0 / if bursting { rate * burst } else { rate };
+        let slot = 1.0 / (rate * bursts.factor_at(slot_start));
         let due = slot_start + slot * rng.f64();
         slot_start += slot;
         Duration::from_secs_f64(due)
@@ -34,14 +65,15 @@ pub(crate) fn schedule(rate: f64, burst: f64, length: Duration) -> impl Iterator
     .take_while(move |due| *due < length)
 }
 
-/// Calls `fire` with each group of times of the schedule, as soon as the last of those has come.
+/// Calls `fire` with each group of times of the schedule, as soon as the last of those has come. `group_size` is
+/// given the first time of the group.
 ///
 /// Tokio's timers tick once a millisecond, which would add half of that to every latency, and
 /// spinning would take cores from the cluster. A timer descriptor does neither.
 pub(crate) async fn pace(
     start: Instant,
     mut schedule: impl Iterator<Item = Duration>,
-    group_size: usize,
+    group_size: impl Fn(Duration) -> usize,
     mut fire: impl FnMut(&[Instant]) -> ControlFlow<()>,
 ) -> io::Result<()> {
     let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
@@ -51,10 +83,11 @@ pub(crate) async fn pace(
     let timer = pipe::Receiver::from_owned_fd_unchecked(timer)?;
     let mut in_a_row = 0;
     let mut group = Vec::new();
-    loop {
+    while let Some(first) = schedule.next() {
         group.clear();
-        group.extend(schedule.by_ref().take(group_size).map(|offset| start + offset));
-        let Some(&due) = group.last() else { break };
+        let rest = schedule.by_ref().take(group_size(first) - 1);
+        group.extend([first].into_iter().chain(rest).map(|offset| start + offset));
+        let due = group[group.len() - 1];
         while let wait = due.saturating_duration_since(Instant::now())
             && !wait.is_zero()
         {
@@ -83,18 +116,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn bursts_come_on_top_of_the_rate() {
-        let due: Vec<_> = schedule(1000.0, 3.0, Duration::from_secs(2)).collect();
-        let in_burst = due.iter().filter(|due| due.subsec_millis() >= 900).count();
-        assert!(due.is_sorted());
-        assert!(in_burst.abs_diff(600) <= 10, "{in_burst}");
-        assert!((due.len() - in_burst).abs_diff(1800) <= 10, "{}", due.len());
+    fn bursts_of_any_length_come_on_top_of_the_rate() {
+        for (length_ms, period_ms) in [(100, 1000), (2000, 5000)] {
+            let [length, period] = [length_ms, period_ms].map(Duration::from_millis);
+            let bursts = Bursts { factor: 3.0, length, period };
+            let due: Vec<_> = schedule(1000.0, bursts, 2 * period).collect();
+            let calm_ms = period_ms - length_ms;
+            let is_calm = |due: &&Duration| due.as_millis() as u64 % period_ms < calm_ms;
+            let calm = due.iter().filter(is_calm).count() as u64;
+            assert!(due.is_sorted());
+            assert!(calm.abs_diff(2 * calm_ms) <= 10, "{calm}");
+            assert!((due.len() as u64 - calm).abs_diff(6 * length_ms) <= 10, "{}", due.len());
+        }
     }
 
     #[tokio::test]
     async fn nothing_fires_early_and_a_stall_skips_nothing() {
         let start = Instant::now();
-        let offsets: Vec<_> = schedule(5000.0, 1.0, Duration::from_millis(50)).collect();
+        let offsets: Vec<_> = schedule(5000.0, Bursts::NONE, Duration::from_millis(50)).collect();
         let mut fired = Vec::new();
         let fire = |group: &[Instant]| {
             assert!(group.iter().all(|due| Instant::now() >= *due));
@@ -104,7 +143,7 @@ mod tests {
             fired.extend(group.iter().map(|due| *due - start));
             ControlFlow::Continue(())
         };
-        pace(start, offsets.iter().copied(), 3, fire).await.unwrap();
+        pace(start, offsets.iter().copied(), |_| 3, fire).await.unwrap();
         assert_eq!(fired, offsets);
     }
 }

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use crate::Percentiles;
 use crate::latency::Latencies;
 use crate::lean::Client;
-use crate::schedule::{pace, schedule};
+use crate::schedule::{Bursts, pace, schedule};
 use crate::senders::SenderPool;
 
 const CONNECTIONS: usize = 100;
@@ -37,7 +37,8 @@ pub(super) fn measure(peers: &[String], rate: u64, length: Duration) -> Result<P
             ControlFlow::Continue(())
         };
         let rate = rate as f64 / pool.len() as f64;
-        pace(start, schedule(rate, 1.0, length), SenderPool::group_size(rate, pool.len()), fire)
+        let group_size = SenderPool::group_size(rate, pool.len());
+        pace(start, schedule(rate, Bursts::NONE, length), move |_| group_size, fire)
     });
     drop(outcomes);
 

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 
 use super::peer::QUORUM_TAG;
 use crate::latency::Latencies;
-use crate::schedule::{pace, schedule};
+use crate::schedule::{Bursts, pace, schedule};
 use crate::{Percentiles, Workload};
 
 const NOISE_BYTES: usize = 1 << 20;
@@ -61,7 +61,7 @@ pub(super) async fn measure(
         bytes_due.send_replace(end);
         ControlFlow::Continue(())
     };
-    pace(Instant::now(), schedule(rate as f64, 1.0, length), 1, fire).await?;
+    pace(Instant::now(), schedule(rate as f64, Bursts::NONE, length), |_| 1, fire).await?;
 
     let ended = Instant::now();
     while !progress.lock().waiting.is_empty() {

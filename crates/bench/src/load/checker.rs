@@ -19,7 +19,7 @@ use tidemark_etcd::pb::KeyValue;
 
 use super::backend::Answer;
 use super::key::{Class, Key, KeySpace};
-use super::request::{Request, SCAN_KEYS};
+use super::request::Request;
 use super::value::Write;
 
 const ROWS: usize = 1 << 18;
@@ -162,8 +162,8 @@ impl OnlineChecker {
 
         let name = self.keys.name(key);
         let own = found.first().filter(|first| first.key == name);
-        let asked_for = if matches!(request, Request::Scan(_)) {
-            found.len() <= SCAN_KEYS
+        let asked_for = if let Request::Scan(_, limit) = request {
+            found.len() <= limit.into()
                 && found.first().is_none_or(|first| first.key >= name)
                 && found.is_sorted_by(|a, b| a.key < b.key)
         } else {

@@ -36,6 +36,7 @@ pub(super) struct KeySpace {
     run: u32,
     /// How many keys of each class are live at once.
     class_keys_max: u64,
+    hot_keys: u64,
     cold_keys: u64,
     /// If the cold keys are those of a computed state.
     computed: Option<ComputedKeys>,
@@ -65,7 +66,6 @@ fn put_hex(text: &mut Vec<u8>, number: u64, digits_min: u32) {
 
 /// Cold keys belong to no run, and have this in its place.
 const COLD_RUN: u32 = 0;
-const HOT_KEYS: u64 = 100_000;
 
 impl Class {
     pub(super) const ALL: [Self; 4] = [Self::Slot, Self::New, Self::Hot, Self::Cold];
@@ -80,6 +80,7 @@ impl KeySpace {
         Self {
             run: fastrand::u32(1..),
             class_keys_max: keys_max.unwrap_or(u64::MAX) / 3,
+            hot_keys: 1,
             cold_keys,
             computed: is_computed.then(|| ComputedKeys::new(cold_keys)),
             deletes_drawn: AtomicU64::new(0),
@@ -88,12 +89,16 @@ impl KeySpace {
         }
     }
 
+    pub(super) fn with_hot_keys(self, hot_keys: u64) -> Self {
+        Self { hot_keys, ..self }
+    }
+
     /// Returns a number that is above those of all keys in this class.
     pub(super) fn count(&self, class: Class) -> u64 {
         match class {
             Class::Slot => self.slots_opened.load(SeqCst),
             Class::New => self.new_keys_drawn.load(SeqCst).min(self.class_keys_max),
-            Class::Hot => HOT_KEYS.min(self.class_keys_max),
+            Class::Hot => self.hot_keys.min(self.class_keys_max),
             Class::Cold => self.cold_keys,
         }
     }

@@ -8,6 +8,7 @@
 mod backend;
 mod checker;
 mod key;
+mod mix;
 mod plan;
 mod request;
 mod session;
@@ -27,6 +28,7 @@ use tokio::task::JoinHandle;
 pub use self::backend::{Answer, Backend, Call, Operation};
 pub use self::key::ComputedKeys;
 use self::key::{Class, Key};
+pub use self::mix::Mix;
 pub use self::plan::Plan;
 use self::request::Request;
 use self::session::Session;
@@ -126,6 +128,7 @@ impl Load {
             rate: session.plan.rate,
             wrong_answers,
             wrong_examples,
+            lost_claims: session.lost_claims.load(Relaxed),
             read_back,
             read_back_error,
             sender_cores,

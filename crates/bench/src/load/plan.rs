@@ -10,6 +10,7 @@ use tidemark_etcd::{CallError, Login, Tls};
 
 use super::{ComputedKeys, Traffic};
 use crate::lean::Client;
+use crate::schedule::Bursts;
 use crate::senders::SenderPool;
 
 /// Everything that defines a load.
@@ -86,17 +87,20 @@ impl Plan {
     }
 
     pub(super) fn validate(&self) -> Result<()> {
-        let Traffic { reads, scans, contention, big, burst, cold_keys, .. } = self.traffic;
+        let Traffic { reads, scans, contention, big, burst, zipf, cold_keys, .. } = self.traffic;
         for (flag, value, allowed) in [
             ("--reads", reads, 0.0..=1000.0),
             ("--scans", scans, 0.0..=1000.0),
             ("--contention", contention, 0.0..=0.999),
             ("--big", big, 0.0..=1.0),
-            ("--burst", burst, 1.0..=100.0),
+            ("--burst", burst, 1.0..=10_000.0),
+            ("--zipf", zipf, 0.0..=100.0),
         ] {
             let (least, most) = (allowed.start(), allowed.end());
             ensure!(allowed.contains(&value), "{flag} must be between {least} and {most}");
         }
+        let Bursts { length, period, .. } = self.traffic.bursts();
+        ensure!(length <= period, "--burst-ms needs a --burst-period-ms of at least as much");
         ensure!(self.connections > 0, "--connections must be at least 1");
         ensure!(self.preload <= cold_keys, "--preload needs --cold-keys of at least as many");
         let keys_max = ComputedKeys::COUNT_MAX;
@@ -112,7 +116,8 @@ impl Plan {
     }
 
     pub(super) fn sender_threads(&self) -> usize {
-        self.threads.unwrap_or_else(|| SenderPool::threads_for(self.request_rate())).max(1)
+        let rate = self.request_rate() * self.traffic.bursts().lasting_factor();
+        self.threads.unwrap_or_else(|| SenderPool::threads_for(rate)).max(1)
     }
 
     pub(super) fn request_rate(&self) -> f64 {

@@ -12,8 +12,6 @@ use super::key::{Key, KeySpace};
 use super::value::Write;
 use crate::lean::{Client, decode};
 
-pub(super) const SCAN_KEYS: usize = 10;
-
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Request {
     /// Take the slot if it is free, or else learn who holds it.
@@ -23,8 +21,8 @@ pub(super) enum Request {
     PutMany(Key, u8, Write),
     Delete(Key),
     Get(Key),
-    /// Read a few keys from this one on.
-    Scan(Key),
+    /// Read up to so many keys from this one on.
+    Scan(Key, u16),
 }
 
 impl Request {
@@ -34,19 +32,19 @@ impl Request {
         | Self::PutMany(key, ..)
         | Self::Delete(key)
         | Self::Get(key)
-        | Self::Scan(key)) = self;
+        | Self::Scan(key, _)) = self;
         key
     }
 
     pub(super) fn write(self) -> Option<Write> {
         match self {
             Self::Claim(_, write) | Self::Put(_, write) | Self::PutMany(.., write) => Some(write),
-            Self::Delete(_) | Self::Get(_) | Self::Scan(_) => None,
+            Self::Delete(_) | Self::Get(_) | Self::Scan(..) => None,
         }
     }
 
     pub(super) fn is_write(self) -> bool {
-        !matches!(self, Self::Get(_) | Self::Scan(_))
+        !matches!(self, Self::Get(_) | Self::Scan(..))
     }
 
     /// The keys that it sets if it writes.
@@ -69,9 +67,9 @@ impl Request {
             }
             Self::Delete(_) => Operation::Delete(key),
             Self::Get(_) => Operation::Get(key),
-            Self::Scan(first) => {
-                let end = keys.scan_end(first, SCAN_KEYS as u64);
-                Operation::Scan { keys: key..end, limit: i64::from(SCAN_KEYS as u8) }
+            Self::Scan(first, limit) => {
+                let end = keys.scan_end(first, limit.into());
+                Operation::Scan { keys: key..end, limit: limit.into() }
             }
         }
     }
@@ -113,7 +111,7 @@ impl Request {
                 let answer: pb::DeleteRangeResponse = decode(answer)?;
                 (answer.header, (answer.deleted == 0).then(Vec::new))
             }
-            Self::Get(_) | Self::Scan(_) => {
+            Self::Get(_) | Self::Scan(..) => {
                 let answer: pb::RangeResponse = decode(answer)?;
                 (answer.header, Some(answer.kvs))
             }

@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -41,6 +41,7 @@ pub(super) struct Session {
     pub wrong: Mutex<(u64, Vec<String>)>,
     /// For each thread, the outcomes that have not been counted yet.
     pub outcomes: Vec<Mutex<Vec<Outcome>>>,
+    pub lost_claims: AtomicU64,
     pub stopped: AtomicBool,
     /// If there is one, requests go to it and not to the threads' connections.
     backend: Option<Arc<dyn Backend>>,
@@ -49,9 +50,10 @@ pub(super) struct Session {
 impl Session {
     pub(super) fn new(plan: Plan, threads: usize, backend: Option<Arc<dyn Backend>>) -> Self {
         let traffic = &plan.traffic;
-        let keys = Arc::new(KeySpace::new(traffic.keys, traffic.cold_keys, traffic.computed));
+        let keys = Arc::new(traffic.key_space());
         let writes = plan.rate.saturating_mul(plan.warm_up + plan.seconds);
         let writes = writes.saturating_mul(plan.traffic.txn_keys.into());
+        let writes = (writes as f64 * traffic.burst_factor()) as u64;
         Self {
             checker: OnlineChecker::new(Arc::clone(&keys), writes),
             backend,
@@ -59,6 +61,7 @@ impl Session {
             keys,
             wrong: Mutex::default(),
             outcomes: (0..threads).map(|_| Mutex::default()).collect(),
+            lost_claims: 0.into(),
             stopped: AtomicBool::new(false),
         }
     }
@@ -78,7 +81,13 @@ impl Session {
         let (plan, threads) = (&self.plan, self.outcomes.len());
         let length = Duration::from_secs(plan.warm_up + plan.seconds);
         let rate = plan.request_rate() / threads as f64;
-        let schedule = schedule(rate, plan.traffic.burst, length);
+        let bursts = plan.traffic.bursts();
+        let schedule = schedule(rate, bursts, length);
+        // A lasting burst is sent as a steady load of its rate would be.
+        let group_size = |due: Duration| {
+            let factor = bursts.factor_at(due.as_secs_f64()).min(bursts.lasting_factor());
+            SenderPool::group_size(rate * factor, threads)
+        };
         let places = IN_FLIGHT_MAX / threads as u32;
         let in_flight = Arc::new(Semaphore::new(places as usize));
         let (mut connection, mut sharing) = (0, 0);
@@ -112,7 +121,7 @@ impl Session {
             }
             ControlFlow::Continue(())
         };
-        pace(start, schedule, SenderPool::group_size(rate, threads), fire).await?;
+        pace(start, schedule, group_size, fire).await?;
         drop(in_flight.acquire_many(places).await?);
         Ok(())
     }
@@ -186,6 +195,9 @@ impl Session {
                 self.checker.refused(write);
             }
         })?;
+        if matches!(request, Request::Claim(..)) && answer.found.is_some() {
+            self.lost_claims.fetch_add(1, Relaxed);
+        }
         if let Err(why) = self.checker.check(request, known, &answer) {
             let (count, examples) = &mut *self.wrong.lock();
             *count += 1;

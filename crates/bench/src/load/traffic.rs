@@ -1,45 +1,58 @@
 //! Decides the mix of requests and the choice of keys.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use clap::value_parser;
 use serde::Serialize;
 
 use super::key::{Class, Key, KeySpace};
+use super::mix::Mix;
 use super::request::Request;
 use super::value::Write;
 use crate::Workload;
-use crate::schedule::BURST_SHARE;
+use crate::schedule::Bursts;
 
-const CLAIM_SHARE: f64 = 0.4;
-const NEW_KEY_SHARE: f64 = 0.3;
-const ZIPF_EXPONENT: f64 = 0.99;
-/// A contended claim picks among this many of the newest slots, so that claims truly race.
-const CONTENDED_SLOTS: u64 = 8;
 /// Reads of slots and new keys go to this many newest, where a stale answer would show.
 const RECENT_KEYS: u64 = 256;
 const BIG_VALUE_BYTES: usize = 64 << 10;
 /// This many requests follow a big write on its connection.
 const REQUESTS_BEHIND_BIG: u32 = 4;
 
-/// The shape of a load. Writes are 40% claims, 30% puts of new keys and 30% puts of hot keys.
+/// The shape of a load.
 #[derive(Clone, Debug, Serialize, clap::Args)]
 #[command(next_help_heading = "Traffic")]
 pub struct Traffic {
     /// The sizes of the values.
     #[arg(long, value_enum, default_value_t)]
     pub workload: Workload,
+    /// The kinds of writes, with their weights: claims of slots, puts of new keys, and puts of hot keys.
+    #[arg(long, default_value = "claims=4,new=3,hot=3", value_name = "KIND=N,...")]
+    pub mix: Mix,
+    /// The number of hot keys. Half of the reads go to them too.
+    #[arg(long, default_value_t = 100_000, value_name = "N", value_parser = value_parser!(u64).range(1..=10_000_000))]
+    pub hot_keys: u64,
+    /// The exponent of the hot keys' Zipf distribution. At 0 they are equally busy, and at 2 the first gets 61%.
+    #[arg(long, default_value_t = 0.99, value_name = "S")]
+    pub zipf: f64,
     /// Linearizable reads for each write.
     #[arg(long, default_value_t = 0.25, value_name = "N")]
     pub reads: f64,
     // Off by default, because the usual load has none. It gains no speed, but shows what short
     // ranges cost the other requests. Turn it on after a change to ranges. See
     // journal/decisions/023-ranges.md.
-    /// Linearizable scans of about ten keys for each write.
+    /// Linearizable scans for each write.
     #[arg(long, default_value_t = 0.0, value_name = "N")]
     pub scans: f64,
-    /// The share of claims that go for one of the eight newest slots, not for a fresh one.
+    /// The most keys that a scan returns. Its range holds about as many.
+    #[arg(long, default_value_t = 10, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    pub scan_keys: u16,
+    /// The share of claims that go for one of the newest slots, not for a fresh one. So many claims lose.
     #[arg(long, default_value_t = 0.1, value_name = "SHARE")]
     pub contention: f64,
+    /// The number of those newest slots. Claims race for a few, and find most of many long sold.
+    #[arg(long, default_value_t = 8, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    pub contended_slots: u64,
     // Off by default, because the usual load has none. It gains no speed, but shows how long large
     // writes hold up small ones: the p99 was 5.50 ms in one run of an earlier build. Turn it on
     // after a change to batching. See journal/runs/main-job-against-84ff2b0.md.
@@ -49,18 +62,24 @@ pub struct Traffic {
     // Off by default, because the usual load has none. It gains no speed, but shows what transactions of
     // several keys cost. Turn it on after a change to evaluation. See journal/decisions/123-untuned-shapes.md.
     /// Put new keys this many at a time, in a transaction that counts as one write.
-    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=128))]
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u8).range(1..=128))]
     pub txn_keys: u8,
     // Off by default, so that bursts are measured by themselves. It gains no speed, but shows how
     // queues drain. Turn it on after a change to admission or batching. See
     // journal/decisions/016-bench-sender.md.
-    /// Multiply the rate by this for 100 ms of every second.
+    /// Multiply the rate by this for the last --burst-ms of every --burst-period-ms.
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR")]
     pub burst: f64,
+    /// How long a burst lasts.
+    #[arg(long, default_value_t = 100, value_name = "MS")]
+    pub burst_ms: u64,
+    /// The time from the start of one burst to that of the next. The first period includes the warm-up.
+    #[arg(long, default_value_t = 1000, value_name = "MS", value_parser = value_parser!(u64).range(1..))]
+    pub burst_period_ms: u64,
     // Off by default, because a ledger keeps its keys. It bounds the disk space that a run needs,
     // which was not measured. Turn it on for long runs. See journal/decisions/016-bench-sender.md.
     /// Keep at most about this many keys: new keys come round again, and claims delete old slots.
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(3000..))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(3000..))]
     pub keys: Option<u64>,
     // Off by default, because it needs a preloaded state. It gains no speed, but shows what keys
     // outside the caches cost. Turn it on to measure a state that is larger than memory. See
@@ -80,19 +99,32 @@ impl Traffic {
     /// The mean size of the values of a write, big ones included.
     pub fn mean_value_bytes(&self) -> f64 {
         let one = self.big * BIG_VALUE_BYTES as f64 + (1.0 - self.big) * self.workload.mean_bytes();
-        one * (1.0 + NEW_KEY_SHARE * f64::from(self.txn_keys - 1))
+        one * (1.0 + self.mix.new * f64::from(self.txn_keys - 1))
     }
 
     /// The mean rate with bursts, as a multiple of the rate between them.
     pub fn burst_factor(&self) -> f64 {
-        1.0 + (self.burst - 1.0) * BURST_SHARE
+        self.bursts().mean_factor()
+    }
+
+    pub(super) fn bursts(&self) -> Bursts {
+        let [length, period] = [self.burst_ms, self.burst_period_ms].map(Duration::from_millis);
+        Bursts { factor: self.burst, length, period }
     }
 
     /// The shares of claims and of deletes among the writes. Deletes displace claims and puts of hot keys alike.
     fn claim_and_delete_shares(&self) -> (f64, f64) {
-        let deletes = if self.computed { CLAIM_SHARE * (1.0 - self.contention) } else { 0.0 };
-        let scale = (1.0 - NEW_KEY_SHARE) / (1.0 - NEW_KEY_SHARE + deletes);
-        (CLAIM_SHARE * scale, deletes * scale)
+        let Mix { claims, hot, .. } = self.mix;
+        if !self.computed || claims == 0.0 {
+            return (claims, 0.0);
+        }
+        let deletes = claims * (1.0 - self.contention);
+        let scale = (claims + hot) / (claims + hot + deletes);
+        (claims * scale, deletes * scale)
+    }
+
+    pub(super) fn key_space(&self) -> KeySpace {
+        KeySpace::new(self.keys, self.cold_keys, self.computed).with_hot_keys(self.hot_keys)
     }
 
     pub(super) fn requests_per_write(&self) -> f64 {
@@ -113,7 +145,7 @@ pub(super) struct Generator {
 impl Generator {
     pub(super) fn new(traffic: Traffic, keys: Arc<KeySpace>) -> Self {
         let weights = (1..=keys.count(Class::Hot)).scan(0.0, |sum, rank| {
-            *sum += (rank as f64).powf(-ZIPF_EXPONENT);
+            *sum += (rank as f64).powf(-traffic.zipf);
             Some(*sum)
         });
         let hot_weights = weights.collect();
@@ -128,9 +160,10 @@ impl Generator {
     pub(super) fn request(&mut self) -> Request {
         self.behind_big = self.behind_big.saturating_sub(1);
         let (claims, deletes) = self.traffic.claim_and_delete_shares();
+        let new = self.traffic.mix.new;
         match self.rng.f64() * self.traffic.requests_per_write() {
             draw if draw < claims => Request::Claim(self.slot(), self.write()),
-            draw if draw < claims + NEW_KEY_SHARE => {
+            draw if draw < claims + new => {
                 match (self.cold_key(self.keys.deletable_cold_keys()), self.traffic.txn_keys) {
                     (Some(key), _) => Request::Put(key, self.write()),
                     (None, 1) => Request::Put(self.keys.draw_new(1), self.write()),
@@ -139,12 +172,10 @@ impl Generator {
                     }
                 }
             }
-            draw if draw < claims + NEW_KEY_SHARE + deletes => {
-                Request::Delete(self.keys.draw_delete())
-            }
+            draw if draw < claims + new + deletes => Request::Delete(self.keys.draw_delete()),
             draw if draw < 1.0 => Request::Put(self.hot_key(), self.write()),
             draw if draw < 1.0 + self.traffic.reads => Request::Get(self.key_to_read()),
-            _ => Request::Scan(self.key_to_read()),
+            _ => Request::Scan(self.key_to_read(), self.traffic.scan_keys),
         }
     }
 
@@ -160,11 +191,15 @@ impl Generator {
 
     fn slot(&mut self) -> Key {
         if self.rng.f64() < self.traffic.contention
-            && let Some(slot) = self.recent_key(Class::Slot, CONTENDED_SLOTS)
+            && let Some(slot) = self.recent_key(Class::Slot, self.contended_slots())
         {
             return slot;
         }
         self.keys.open_slot()
+    }
+
+    fn contended_slots(&self) -> u64 {
+        self.traffic.contended_slots.min(self.keys.count(Class::Slot)).max(1)
     }
 
     fn key_to_read(&mut self) -> Key {
@@ -205,11 +240,41 @@ mod tests {
     use super::*;
     use crate::Plan;
 
+    /// The first requests of a load, and the keys that they have drawn.
+    fn drawn(flags: &str) -> (Vec<Request>, Arc<KeySpace>) {
+        let traffic = Plan::from_flags(flags).unwrap().traffic;
+        let keys = Arc::new(traffic.key_space());
+        let mut generator = Generator::new(traffic, Arc::clone(&keys));
+        generator.rng.seed(1);
+        ((0..10_000).map(|_| generator.request()).collect(), keys)
+    }
+
+    #[test]
+    fn the_hottest_key_gets_the_share_that_the_flags_give_it() {
+        for (flags, expected) in [("--hot-keys 1", 10_000), ("--zipf 2", 6079), ("--zipf 0", 0)] {
+            let (requests, _) = drawn(&format!("--mix hot --reads 0 {flags}"));
+            assert!(requests.iter().all(|it| it.is_write() && it.key().class == Class::Hot));
+            let hottest = requests.iter().filter(|it| it.key().number == 0).count();
+            assert!(hottest.abs_diff(expected) < 150, "{flags}: {hottest}");
+        }
+    }
+
+    #[test]
+    fn contended_claims_open_few_slots() {
+        for slots in [1, 1_000_000] {
+            let (requests, keys) = drawn(&format!(
+                "--mix claims --reads 0 --contention 0.95 --contended-slots {slots}"
+            ));
+            assert!(requests.iter().all(|it| matches!(it, Request::Claim(..))));
+            assert!(keys.count(Class::Slot).abs_diff(500) < 60, "{slots}");
+        }
+    }
+
     #[test]
     fn the_load_of_a_computed_state_deletes_as_many_keys_as_it_adds() {
         const WRITES: u64 = 200_000;
         let traffic = Plan::from_flags("--cold-keys 40000 --computed --reads 0").unwrap().traffic;
-        let keys = Arc::new(KeySpace::new(None, traffic.cold_keys, true));
+        let keys = Arc::new(traffic.key_space());
         let mut generator = Generator::new(traffic, Arc::clone(&keys));
         generator.rng.seed(1);
         let (mut deletes, mut old_puts) = (0_u64, 0_u64);

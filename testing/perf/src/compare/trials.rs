@@ -34,7 +34,7 @@ const TRIALS: &[Trial] = &[
     trial("main", "main", &[], whole_budget, "the whole budget, while a follower is lost and catches up"),
     trial("small", "small-rate", &[], small_rate, "the highest rate of small writes inside the budget, with reads"),
     trial("small-no-reads", "small-rate", &["--load", "--reads 0"], small_rate, "the same without reads"),
-    trial("untuned", "untuned", &[], untuned, "the p99 under each of six untuned loads"),
+    trial("untuned", "untuned", &[], untuned, "the p99 under each of the untuned loads"),
     trial("hostile", "hostile", &[], hostile, "the p99 beside each of eight hostile clients"),
     trial("tls", "tls", &["--rounds", "1"], tls, "harbor under TLS"),
     trial("overload", "overload", &[], overload, "three times the capacity of the CPU"),

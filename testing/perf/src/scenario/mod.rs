@@ -57,7 +57,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("small", traffic::small, "small at 150,000 writes/s"),
     Scenario("small-rate", traffic::small_rate, "finds the highest rate of small that keeps the budget"),
     Scenario("quiet", traffic::quiet, "100 writes/s, against the floor; then no load at all"),
-    Scenario("untuned", traffic::untuned, "bursts, reads, contention, big entries, 4 and 2,000 connections"),
+    Scenario("untuned", traffic::untuned, "bursts, a surge, reads, scans, hot keys, lost claims, big entries, 4 and 2,000 connections"),
     Scenario("overload", traffic::overload, "finds the capacity, then offers twice as much"),
     Scenario("hostile", hostile::hostile, "harbor beside each of eight kinds of expensive or greedy client"),
     Scenario("tls", traffic::tls, "harbor in plain text and under TLS, alternately"),

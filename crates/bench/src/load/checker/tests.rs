@@ -71,7 +71,7 @@ fn read_after_an_acknowledgement_must_show_it() {
         (9, holding(checker.pair(SLOT, B, 7).value), WrongAnswer::DamagedValue),
         (9, vec![right.clone(), right.clone()], WrongAnswer::KeysNotAskedFor),
     ] {
-        for read in [Request::Get(HOT), Request::Scan(HOT)] {
+        for read in [Request::Get(HOT), Request::Scan(HOT, 10)] {
             assert_eq!(checker.read(read, revision, &found), Err(wrong));
         }
     }
