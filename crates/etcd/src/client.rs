@@ -216,6 +216,11 @@ impl Client {
         self.call(method::TXN, request).await
     }
 
+    /// Tidemark's own `KV.Add`.
+    pub async fn add(&self, request: &pb::AddRequest) -> Result<pb::AddResponse, CallError> {
+        self.call(method::ADD, request).await
+    }
+
     /// `Maintenance.Status`.
     pub async fn status(&self) -> Result<pb::StatusResponse, CallError> {
         self.call(method::STATUS, &pb::StatusRequest {}).await

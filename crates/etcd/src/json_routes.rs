@@ -6,6 +6,7 @@ pub const JSON_ROUTES: &[(&str, &str)] = &[
     ("kv/put", "/etcdserverpb.KV/Put"),
     ("kv/deleterange", "/etcdserverpb.KV/DeleteRange"),
     ("kv/txn", "/etcdserverpb.KV/Txn"),
+    ("kv/add", "/tidemark.KV/Add"),
     ("kv/compaction", "/etcdserverpb.KV/Compact"),
     ("watch", "/etcdserverpb.Watch/Watch"),
     ("lease/grant", "/etcdserverpb.Lease/LeaseGrant"),

@@ -8,6 +8,8 @@ pub const PUT: &str = "/etcdserverpb.KV/Put";
 pub const DELETE_RANGE: &str = "/etcdserverpb.KV/DeleteRange";
 /// `KV.Txn`.
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
+/// Tidemark's own `KV.Add`.
+pub const ADD: &str = "/tidemark.KV/Add";
 /// `KV.Compact`.
 pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
 /// `Watch.Watch`.

@@ -12,7 +12,9 @@ use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use bytes::Bytes;
 use prost::Message;
-use tidemark_etcd::pb::{DeleteRangeResponse, PutResponse, RangeResponse, ResponseHeader};
+use tidemark_etcd::pb::{
+    AddResponse, DeleteRangeResponse, PutResponse, RangeResponse, ResponseHeader,
+};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
@@ -20,6 +22,7 @@ use crate::commands::Rows;
 use crate::commands::compact::compacted;
 use crate::evaluate::own_effects::OwnEffects;
 use crate::evaluate::past::PastRanges;
+use crate::ops::add::{Add, NUMBER_BYTES_MAX};
 use crate::ops::compare;
 use crate::ops::contender::adoption;
 use crate::ops::op::{Compare, Delete, Op, Put, Range, Txn};
@@ -234,6 +237,22 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
         Ok(PutResponse { header: Some(self.header()), prev_kv })
     }
 
+    fn add(&mut self, request: &Add<'r>) -> Result<AddResponse, Refusal> {
+        let (key, (keys, _)) = (request.key, self.now(Span::Key(request.key)));
+        let load = |row: Row<'_>| {
+            if row.meta.value_len > NUMBER_BYTES_MAX {
+                Err(Refusal::NotANumber)
+            } else {
+                row.load(&keys)
+            }
+        };
+        let old = find(&keys, key, load)?.transpose()?;
+        let sum = request.sum(old.as_deref())?;
+        let value = bumpalo::format!(in self.arena, "{}", sum).into_bump_str().as_bytes();
+        let put = self.put(&Put { key, value, ignore_lease: old.is_some(), ..Put::default() })?;
+        Ok(AddResponse { header: put.header, value: sum })
+    }
+
     fn delete(&mut self, request: &Delete<'_>) -> Result<DeleteRangeResponse, Refusal> {
         let (span, copy) = (request.span(), copy_to(self.arena));
         let hides = self.hiding.is_some() && !request.range_end.is_empty();
@@ -355,7 +374,7 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
                     plan.nested.push(false);
                     plan.nested[slot] = self.plan(inner, plan)?;
                 }
-                Op::Delete(_) => {}
+                Op::Delete(_) | Op::Add(_) => {}
             }
         }
         Ok(succeeded)
@@ -381,6 +400,7 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
             Op::Range(range) => self.range(range, Count::Exact).map(Answer::Range),
             Op::Put(put) => self.put(put).map(Answer::Put),
             Op::Delete(delete) => self.delete(delete).map(Answer::Delete),
+            Op::Add(add) => self.add(add).map(Answer::Add),
             Op::Txn(inner) => {
                 let succeeded = *nested.next().expect("every nested transaction was planned");
                 let answers = self.branch(inner, succeeded, nested)?;

@@ -148,6 +148,12 @@ pub enum Refusal {
          not applied. An operator must check the users, and run `tidemark release-spans --confirm`"
     )]
     UsersInDoubt,
+    #[error("tidemark: the sum would be out of bounds; not applied")]
+    OutOfBounds,
+    #[error("tidemark: the key's value is no decimal integer of 64 bits; not applied")]
+    NotANumber,
+    #[error("tidemark: an Add needs a delta other than 0; not applied")]
+    NothingToAdd,
 }
 
 impl Refusal {
@@ -203,6 +209,9 @@ impl Refusal {
         Self::PolicyFull,
         Self::LeaseInDoubt,
         Self::UsersInDoubt,
+        Self::OutOfBounds,
+        Self::NotANumber,
+        Self::NothingToAdd,
     ];
 
     /// The number of the gRPC status code.
@@ -232,6 +241,7 @@ impl Refusal {
             | Self::PermissionNotGiven
             | Self::InvalidManagement
             | Self::NameTooLong
+            | Self::NothingToAdd
             | Self::WriteTooLarge => INVALID_ARGUMENT,
             Self::LeaseNotFound => NOT_FOUND,
             Self::RangeTooLarge | Self::NoSpace | Self::TooCostly | Self::TooManyClears => {
@@ -240,6 +250,7 @@ impl Refusal {
             Self::PastRevision
             | Self::BelowFloor
             | Self::FutureRevision
+            | Self::OutOfBounds
             | Self::LeaseTtlTooLarge => OUT_OF_RANGE,
             Self::StateUnreadable
             | Self::Stale
@@ -257,6 +268,7 @@ impl Refusal {
             | Self::PermissionNotGranted
             | Self::UpgradeUnfinished
             | Self::PolicyFull
+            | Self::NotANumber
             | Self::LeaseExists => FAILED_PRECONDITION,
             Self::ValueLost | Self::RowsDiffer | Self::RowsMissing | Self::LeaseInDoubt => {
                 DATA_LOSS

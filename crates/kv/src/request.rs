@@ -13,11 +13,13 @@ pub(crate) mod source;
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
+use tidemark_etcd::pb::{AddRequest, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
+use tidemark_formats::ClusterVersion;
 use tidemark_mutant::mutant;
 
 use crate::auth::Principal;
 use crate::commands::{Access, Command};
+use crate::ops::add::{self, Add};
 use crate::ops::op::Put;
 use crate::ops::txn::ops;
 use crate::ops::validate;
@@ -28,6 +30,7 @@ pub(crate) const TAG_PUT: u8 = 2;
 pub(crate) const TAG_DELETE_RANGE: u8 = 3;
 pub(crate) const TAG_TXN: u8 = 4;
 const TAG_PAGE: u8 = 5;
+pub(crate) const TAG_ADD: u8 = 14;
 /// A principal follows, and then any other request.
 pub(crate) const TAG_BY: u8 = 15;
 
@@ -42,6 +45,7 @@ pub enum Request {
     Put(PutRequest),
     DeleteRange(DeleteRangeRequest),
     Txn(TxnRequest),
+    Add(AddRequest),
     /// A `Range` whose caller does not need `count`. If it has a limit and is in key order, the scan
     /// ends at the first match beyond the limit, and `count` is then [`NOT_COUNTED`](crate::NOT_COUNTED).
     Page(RangeRequest),
@@ -87,9 +91,21 @@ impl Request {
             Self::Range(range) | Self::Page(range) => validate::range(range),
             Self::Put(put) => validate::put(&Put::of(put)),
             Self::DeleteRange(delete) => validate::key(&delete.key),
+            Self::Add(add) => validate::add(&Add::of(add)),
             Self::Txn(txn) => validate::txn(txn),
             Self::Command(command) => command.validate(),
         }
+    }
+
+    /// Refuses an operation that some member may not know. Call it where a request enters the cluster.
+    ///
+    /// A leader of the release before would call an `Add` malformed, or say that its key was not found.
+    pub fn check_version(&self, version: impl FnOnce() -> ClusterVersion) -> Result<(), Refusal> {
+        let adds = match self.body() {
+            Self::Txn(txn) => has_op(txn, |op| matches!(op, Op::RequestAdd(_))),
+            body => matches!(body, Self::Add(_)),
+        };
+        if adds && version() < add::SINCE { Err(Refusal::UpgradeUnfinished) } else { Ok(()) }
     }
 
     /// Whether no branch of it writes, so that any node can answer it with `read`.
@@ -97,7 +113,7 @@ impl Request {
         match self {
             Self::By(_, request) => request.is_read_only(),
             Self::Range(_) | Self::Page(_) => true,
-            Self::Put(_) | Self::DeleteRange(_) => false,
+            Self::Put(_) | Self::DeleteRange(_) | Self::Add(_) => false,
             Self::Txn(txn) => only_reads(txn, |_| true),
             Self::Command(command) => matches!(command.access(), Access::LocalRead | Access::Read),
         }
@@ -114,8 +130,8 @@ impl Request {
             Self::By(_, request) => request.may_put(),
             Self::Range(_) | Self::Page(_) | Self::DeleteRange(_) => false,
             Self::Command(command) => command.access() == Access::Put,
-            Self::Put(_) => true,
-            Self::Txn(txn) => has_put(txn),
+            Self::Put(_) | Self::Add(_) => true,
+            Self::Txn(txn) => has_op(txn, |op| matches!(op, Op::RequestPut(_) | Op::RequestAdd(_))),
         }
     }
 
@@ -133,7 +149,7 @@ impl Request {
             Self::By(principal, request) => !principal.is_confirmed() && request.is_serializable(),
             Self::Range(range) | Self::Page(range) => range.serializable,
             Self::Command(command) => command.access() == Access::LocalRead,
-            Self::Put(_) | Self::DeleteRange(_) => false,
+            Self::Put(_) | Self::DeleteRange(_) | Self::Add(_) => false,
             Self::Txn(txn) => {
                 only_reads(txn, |range| range.serializable) && !only_reads(txn, |_| false)
             }
@@ -146,7 +162,7 @@ impl Request {
         match self {
             Self::By(_, request) => request.is_wide(),
             Self::Range(range) | Self::Page(range) => is_wide_range(range),
-            Self::Put(_) => false,
+            Self::Put(_) | Self::Add(_) => false,
             Self::Command(command) => {
                 let needs = command.needs();
                 needs.len() + command.leases().len() > NARROW_KEYS_MAX
@@ -157,7 +173,7 @@ impl Request {
             Self::Txn(txn) => {
                 let is_wide = |op: &Op| match op {
                     Op::RequestRange(range) => is_wide_range(range),
-                    Op::RequestPut(_) => false,
+                    Op::RequestPut(_) | Op::RequestAdd(_) => false,
                     Op::RequestDeleteRange(delete) => !delete.range_end.is_empty(),
                     Op::RequestTxn(_) => true,
                 };
@@ -176,6 +192,7 @@ impl Request {
             Self::Put(put) => put.encoded_len(),
             Self::DeleteRange(delete) => delete.encoded_len(),
             Self::Txn(txn) => txn.encoded_len(),
+            Self::Add(add) => add.encoded_len(),
             Self::Command(command) => command.encoded_len(),
         }
     }
@@ -193,6 +210,7 @@ impl Request {
             Self::Put(put) => encode_tagged(TAG_PUT, put, out),
             Self::DeleteRange(delete) => encode_tagged(TAG_DELETE_RANGE, delete, out),
             Self::Txn(txn) => encode_tagged(TAG_TXN, txn, out),
+            Self::Add(add) => encode_tagged(TAG_ADD, add, out),
             Self::Command(command) => command.encode(out),
         }
     }
@@ -214,6 +232,7 @@ impl Request {
             Ok(TAG_PUT) => Message::decode(bytes).map(Self::Put),
             Ok(TAG_DELETE_RANGE) => Message::decode(bytes).map(Self::DeleteRange),
             Ok(TAG_TXN) => Message::decode(bytes).map(Self::Txn),
+            Ok(TAG_ADD) => Message::decode(bytes).map(Self::Add),
             Ok(tag) => {
                 return Command::decode(tag, bytes).map(Self::Command).ok_or(Refusal::Malformed);
             }
@@ -232,11 +251,11 @@ fn is_wide_range(range: &RangeRequest) -> bool {
     !range.range_end.is_empty() || range.revision > 0
 }
 
-fn has_put(txn: &TxnRequest) -> bool {
+/// Whether any branch, at any depth, has an operation that `is_wanted`.
+fn has_op(txn: &TxnRequest, is_wanted: fn(&Op) -> bool) -> bool {
     ops(&txn.success).chain(ops(&txn.failure)).any(|op| match op {
-        Op::RequestPut(_) => true,
-        Op::RequestTxn(inner) => has_put(inner),
-        Op::RequestRange(_) | Op::RequestDeleteRange(_) => false,
+        Op::RequestTxn(inner) => has_op(inner, is_wanted),
+        op => is_wanted(op),
     })
 }
 
@@ -245,6 +264,6 @@ fn only_reads(txn: &TxnRequest, accept: fn(&RangeRequest) -> bool) -> bool {
     ops(&txn.success).chain(ops(&txn.failure)).all(|op| match op {
         Op::RequestRange(range) => accept(range),
         Op::RequestTxn(inner) => only_reads(inner, accept),
-        Op::RequestPut(_) | Op::RequestDeleteRange(_) => false,
+        Op::RequestPut(_) | Op::RequestDeleteRange(_) | Op::RequestAdd(_) => false,
     })
 }

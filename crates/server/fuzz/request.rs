@@ -22,10 +22,11 @@ mod api {
     pub fn receive(input: &[u8]) -> Option<Request> {
         let [method, nesting, message @ ..] = input else { return None };
         let message = Bytes::copy_from_slice(message);
-        match method % 4 {
+        match method % 5 {
             0 => decode::flat(message).map(Request::Range),
             1 => decode::flat(message).map(Request::Put),
             2 => decode::flat(message).map(Request::DeleteRange),
+            3 => decode::flat(message).map(Request::Add),
             _ => decode::txn((0..nesting % 64).fold(message, |inner, _| nested(&inner)))
                 .map(Request::Txn),
         }

@@ -94,6 +94,7 @@ impl Side {
                 client.delete_range(it).await.map(Answer::ResponseDeleteRange)
             }
             Op::RequestTxn(it) => client.txn(it).await.map(Answer::ResponseTxn),
+            Op::RequestAdd(_) => unreachable!("etcd has no Add"),
         };
         match answer {
             Ok(mut answer) => {
@@ -171,6 +172,7 @@ impl Side {
             Answer::ResponseRange(range) => &mut range.kvs,
             Answer::ResponsePut(put) => put.prev_kv.as_mut_slice(),
             Answer::ResponseDeleteRange(delete) => &mut delete.prev_kvs,
+            Answer::ResponseAdd(_) => &mut [],
             Answer::ResponseTxn(txn) => {
                 let inner = txn.responses.iter_mut().filter_map(|op| op.response.as_mut());
                 return inner.for_each(|answer| self.renumber(answer));
@@ -191,6 +193,7 @@ fn header(answer: &mut Answer) -> &mut Option<ResponseHeader> {
         Answer::ResponsePut(it) => &mut it.header,
         Answer::ResponseDeleteRange(it) => &mut it.header,
         Answer::ResponseTxn(it) => &mut it.header,
+        Answer::ResponseAdd(it) => &mut it.header,
     }
 }
 

@@ -36,6 +36,7 @@ const ROWS: &[(Needs, &[u8], &str)] = &[
     (User, b"\x08\x07", "LeaseGrant LeaseTimeToLive LeaseLeases"),
     (Key, b"\x08\x07", "LeaseRevoke LeaseKeepAlive"),
     (Key, NAMED, "Range Put DeleteRange Lock Unlock Campaign Leader Observe"),
+    (Key, b"\x0a\x01k\x10\x01", "KV/Add"),
     (Key, b"\x12\x05\x0a\x03\x0a\x01k", "Txn"),
     (Key, b"\x0a\x05\x0a\x01k\x18\x01", "Watch/Watch"),
     (Key, b"\x0a\x0c\x0a\x01k\x12\x03k/7\x18\x01\x20\x07", "Proclaim Resign"),

@@ -1,5 +1,6 @@
 //! The operations of a request, each by itself: their checks, their compares and their ranges.
 
+pub(crate) mod add;
 pub(crate) mod compare;
 pub(crate) mod contender;
 pub(crate) mod op;

@@ -8,6 +8,7 @@ use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as OwnedOp;
 
 use crate::Span;
+use crate::ops::add::Add;
 use crate::ops::txn::ops;
 
 /// An operation on the clients' keys, alone or in a transaction.
@@ -16,6 +17,7 @@ pub(crate) enum Op<'a> {
     Range(Range<&'a [u8]>),
     Put(Put<'a>),
     Delete(Delete<'a>),
+    Add(Add<'a>),
     Txn(Txn<'a>),
 }
 
@@ -24,7 +26,7 @@ impl<'a> Op<'a> {
         match self {
             Self::Range(range) => visit(range),
             Self::Txn(txn) => txn.ops().for_each(|op| op.each_range(visit)),
-            Self::Put(_) | Self::Delete(_) => {}
+            Self::Put(_) | Self::Delete(_) | Self::Add(_) => {}
         }
     }
 
@@ -33,7 +35,7 @@ impl<'a> Op<'a> {
         match self {
             Self::Put(put) if put.lease != 0 => leases.push(put.lease),
             Self::Txn(txn) => txn.ops().for_each(|op| op.add_leases_to(leases)),
-            Self::Put(_) | Self::Range(_) | Self::Delete(_) => {}
+            Self::Put(_) | Self::Range(_) | Self::Delete(_) | Self::Add(_) => {}
         }
     }
 
@@ -41,7 +43,7 @@ impl<'a> Op<'a> {
     pub fn names(&self, is_wanted: &impl Fn(Span<'_>) -> bool) -> bool {
         match self {
             Self::Range(range) => is_wanted(range.span()),
-            Self::Put(put) => is_wanted(Span::Key(put.key)),
+            Self::Put(Put { key, .. }) | Self::Add(Add { key, .. }) => is_wanted(Span::Key(key)),
             Self::Delete(delete) => is_wanted(delete.span()),
             Self::Txn(txn) => {
                 txn.compare.iter().any(|it| is_wanted(it.span()))
@@ -99,6 +101,7 @@ impl<'a> Txn<'a> {
             OwnedOp::RequestRange(range) => Op::Range(Range::of(range)),
             OwnedOp::RequestPut(put) => Op::Put(Put::of(put)),
             OwnedOp::RequestDeleteRange(delete) => Op::Delete(Delete::of(delete)),
+            OwnedOp::RequestAdd(add) => Op::Add(Add::of(add)),
             OwnedOp::RequestTxn(inner) => Op::Txn(Self::of(inner, arena)),
         };
         let [success, failure] = [&txn.success, &txn.failure]

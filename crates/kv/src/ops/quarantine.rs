@@ -145,6 +145,7 @@ impl Quarantine {
                 (put.prev_kv || put.ignore_value || put.ignore_lease)
                     && self.overlaps(Span::Key(put.key))
             }
+            Op::Add(add) => self.overlaps(Span::Key(add.key)),
             Op::Delete(delete) => self.overlaps(delete.span()),
             Op::Txn(txn) => {
                 txn.compare.iter().any(|it| self.overlaps(it.span()))

@@ -6,8 +6,11 @@ use std::collections::BTreeSet;
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget};
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest, RequestOp, TxnRequest};
+use tidemark_etcd::pb::{
+    AddRequest, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
+};
 
+use crate::ops::add::Add;
 use crate::ops::op::Put;
 use crate::ops::txn::ops;
 use crate::refusal::KEY_BYTES_MAX;
@@ -42,6 +45,12 @@ pub(crate) fn put(put: &Put<'_>) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// A request whose `delta` was left out by mistake must not look like a sale.
+pub(crate) fn add(add: &Add<'_>) -> Result<(), Refusal> {
+    put(&Put { key: add.key, ..Put::default() })?;
+    if add.delta == 0 { Err(Refusal::NothingToAdd) } else { Ok(()) }
+}
+
 pub(crate) fn txn(txn: &TxnRequest) -> Result<(), Refusal> {
     operations(txn, TXN_OPS_MAX)
 }
@@ -71,12 +80,13 @@ fn operations(txn: &TxnRequest, allowance: usize) -> Result<(), Refusal> {
         Some(Op::RequestRange(inner)) => range(inner),
         Some(Op::RequestPut(inner)) => put(&Put::of(inner)),
         Some(Op::RequestDeleteRange(inner)) => key(&inner.key),
+        Some(Op::RequestAdd(inner)) => add(&Add::of(inner)),
         Some(Op::RequestTxn(inner)) => operations(inner, left),
         None => Err(Refusal::KeyNotFound),
     })
 }
 
-/// What a branch may write. No key may be put twice, or both put and deleted.
+/// What a branch may write. No key may be put twice, or both put and deleted. An `Add` counts as a put.
 ///
 /// etcd's check has two gaps, and we keep them so that the same requests pass: it takes an
 /// open-ended delete for an empty one, and does not hold a nested transaction's puts against the
@@ -108,8 +118,10 @@ impl<'a> Writes<'a> {
             }
         }
         for op in ops(branch) {
-            if let Op::RequestPut(put) = op {
-                writes.put(&put.key)?;
+            if let Op::RequestPut(PutRequest { key, .. }) | Op::RequestAdd(AddRequest { key, .. }) =
+                op
+            {
+                writes.put(key)?;
             }
         }
         Ok(writes)

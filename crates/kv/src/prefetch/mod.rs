@@ -453,6 +453,14 @@ impl<'a> Needs<'a> {
             Op::Range(range) => self.range(range),
             Op::Put(put) => self.put(put),
             Op::Delete(delete) => self.delete(delete),
+            Op::Add(add) => {
+                self.put(&Put {
+                    key: add.key,
+                    prev_kv: true,
+                    ignore_lease: true,
+                    ..Put::default()
+                });
+            }
             Op::Txn(txn) => self.txn(txn),
         }
     }

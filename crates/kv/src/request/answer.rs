@@ -7,11 +7,12 @@ use prost::encoding::{
 };
 use tidemark_etcd::pb::response_op::Response as OpResponse;
 use tidemark_etcd::pb::{
-    DeleteRangeResponse, PutResponse, RangeResponse, ResponseHeader, ResponseOp, TxnResponse,
+    AddResponse, DeleteRangeResponse, PutResponse, RangeResponse, ResponseHeader, ResponseOp,
+    TxnResponse,
 };
 
 use crate::request::response::HEADER_FIELD;
-use crate::request::{TAG_DELETE_RANGE, TAG_PUT, TAG_RANGE, TAG_TXN};
+use crate::request::{TAG_ADD, TAG_DELETE_RANGE, TAG_PUT, TAG_RANGE, TAG_TXN};
 use crate::{EncodedResponse, Response};
 
 /// The other fields of a `TxnResponse`.
@@ -24,6 +25,7 @@ pub(crate) enum Answer<'a> {
     Range(RangeResponse),
     Put(PutResponse),
     Delete(DeleteRangeResponse),
+    Add(AddResponse),
     Txn { header: ResponseHeader, succeeded: bool, answers: ArenaVec<'a, Answer<'a>> },
     Command(EncodedResponse),
 }
@@ -34,12 +36,14 @@ impl Answer<'_> {
             Self::Range(range) => Response::Range(range),
             Self::Put(put) => Response::Put(put),
             Self::Delete(delete) => Response::DeleteRange(delete),
+            Self::Add(add) => Response::Add(add),
             Self::Command(reply) => Response::Command(reply),
             Self::Txn { header, succeeded, answers } => {
                 let responses = answers.into_iter().map(|it| match it.into_response() {
                     Response::Range(range) => OpResponse::ResponseRange(range),
                     Response::Put(put) => OpResponse::ResponsePut(put),
                     Response::DeleteRange(delete) => OpResponse::ResponseDeleteRange(delete),
+                    Response::Add(add) => OpResponse::ResponseAdd(add),
                     Response::Txn(txn) => OpResponse::ResponseTxn(txn),
                     Response::Command(_) => unreachable!("a transaction holds no command"),
                 });
@@ -58,7 +62,7 @@ impl Answer<'_> {
             Self::Txn { answers, .. } => {
                 return answers.iter().any(|it| it.shows_row_after(revision));
             }
-            Self::Command(_) => &[],
+            Self::Add(_) | Self::Command(_) => &[],
         };
         rows.iter().any(|row| row.mod_revision > revision)
     }
@@ -76,6 +80,7 @@ impl Answer<'_> {
             Self::Range(range) => range.encode_raw(out),
             Self::Put(put) => put.encode_raw(out),
             Self::Delete(delete) => delete.encode_raw(out),
+            Self::Add(add) => add.encode_raw(out),
             Self::Command(reply) => reply.encode(out),
             Self::Txn { header, succeeded, answers } => {
                 message::encode(HEADER_FIELD, header, out);
@@ -103,6 +108,7 @@ impl Answer<'_> {
             Self::Range(range) => range.encoded_len(),
             Self::Put(put) => put.encoded_len(),
             Self::Delete(delete) => delete.encoded_len(),
+            Self::Add(add) => add.encoded_len(),
             Self::Command(reply) => reply.encoded_len(),
             Self::Txn { header, succeeded, answers } => {
                 message::encoded_len(HEADER_FIELD, header)
@@ -118,6 +124,7 @@ impl Answer<'_> {
             Self::Range(_) => TAG_RANGE,
             Self::Put(_) => TAG_PUT,
             Self::Delete(_) => TAG_DELETE_RANGE,
+            Self::Add(_) => TAG_ADD,
             Self::Txn { .. } => TAG_TXN,
             Self::Command(_) => unreachable!("a transaction holds no command"),
         })

@@ -308,6 +308,7 @@ impl<'a> Check<'a> {
             Op::Range(range) => self.range(range),
             Op::Put(put) => self.put(put),
             Op::Delete(delete) => self.replace(delete.span(), delete.prev_kv),
+            Op::Add(add) => self.replace(Span::Key(add.key), true),
             Op::Txn(inner) => {
                 mutant!(NestedTxnNeedsNoRight => return true);
                 self.txn(inner)

@@ -8,6 +8,7 @@ use std::borrow::Cow;
 use bumpalo::Bump;
 
 use crate::auth::Principal;
+use crate::ops::add::Add;
 use crate::ops::op::{Delete, Op, Put, Range, Txn};
 use crate::{Command, Request};
 
@@ -92,6 +93,7 @@ impl<'a> Body<'a> {
             Request::Page(range) => Self::Page(Range::of(range)),
             Request::Put(put) => Self::Op(Op::Put(Put::of(put))),
             Request::DeleteRange(delete) => Self::Op(Op::Delete(Delete::of(delete))),
+            Request::Add(add) => Self::Op(Op::Add(Add::of(add))),
             Request::Txn(txn) => Self::Op(Op::Txn(Txn::of(txn, arena))),
             Request::Command(command) => Self::Command(command),
         }

@@ -4,11 +4,11 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use prost::encoding::{decode_varint, message};
 use tidemark_etcd::pb::{
-    DeleteRangeResponse, PutResponse, RangeResponse, ResponseHeader, TxnResponse,
+    AddResponse, DeleteRangeResponse, PutResponse, RangeResponse, ResponseHeader, TxnResponse,
 };
 
 use crate::Request;
-use crate::request::{TAG_DELETE_RANGE, TAG_PUT, TAG_RANGE, TAG_TXN, encode_tagged};
+use crate::request::{TAG_ADD, TAG_DELETE_RANGE, TAG_PUT, TAG_RANGE, TAG_TXN, encode_tagged};
 
 const TAG_COMMAND: u8 = 16;
 
@@ -20,6 +20,7 @@ pub enum Response {
     Put(PutResponse),
     DeleteRange(DeleteRangeResponse),
     Txn(TxnResponse),
+    Add(AddResponse),
     /// Only the sender of a command knows the type of its answer.
     Command(EncodedResponse),
 }
@@ -32,6 +33,7 @@ impl Response {
             Self::Put(put) => &put.header,
             Self::DeleteRange(delete) => &delete.header,
             Self::Txn(txn) => &txn.header,
+            Self::Add(add) => &add.header,
             Self::Command(reply) => return reply.revision,
         };
         header.as_ref().map_or(0, |header| header.revision)
@@ -46,6 +48,7 @@ impl Response {
             Self::Put(put) => &mut put.header,
             Self::DeleteRange(delete) => &mut delete.header,
             Self::Txn(txn) => &mut txn.header,
+            Self::Add(add) => &mut add.header,
             Self::Command(_) => return,
         };
         *header = Some(ResponseHeader { cluster_id, member_id, revision, raft_term });
@@ -58,6 +61,7 @@ impl Response {
             Self::Put(put) => put.encoded_len(),
             Self::DeleteRange(delete) => delete.encoded_len(),
             Self::Txn(txn) => txn.encoded_len(),
+            Self::Add(add) => add.encoded_len(),
             Self::Command(reply) => reply.encoded_len(),
         }
     }
@@ -69,6 +73,7 @@ impl Response {
             Self::Put(put) => encode_tagged(TAG_PUT, put, out),
             Self::DeleteRange(delete) => encode_tagged(TAG_DELETE_RANGE, delete, out),
             Self::Txn(txn) => encode_tagged(TAG_TXN, txn, out),
+            Self::Add(add) => encode_tagged(TAG_ADD, add, out),
             Self::Command(reply) => reply.encode_tagged(TAG_COMMAND, out),
         }
     }
@@ -92,6 +97,7 @@ impl Response {
             TAG_PUT => Message::decode(bytes).map(Self::Put).ok(),
             TAG_DELETE_RANGE => Message::decode(bytes).map(Self::DeleteRange).ok(),
             TAG_TXN => Message::decode(bytes).map(Self::Txn).ok(),
+            TAG_ADD => Message::decode(bytes).map(Self::Add).ok(),
             TAG_COMMAND => {
                 bytes.try_get_u8().ok().filter(|key| u32::from(key >> 3) == HEADER_FIELD)?;
                 let revision = ResponseHeader::decode_length_delimited(&mut bytes).ok()?.revision;
@@ -167,6 +173,7 @@ impl EncodedResponse {
             Request::Put(_) => TAG_PUT,
             Request::DeleteRange(_) => TAG_DELETE_RANGE,
             Request::Txn(_) => TAG_TXN,
+            Request::Add(_) => TAG_ADD,
             Request::Command(_) => TAG_COMMAND,
             Request::By(_, request) => return self.decode(request),
         };

@@ -49,6 +49,7 @@ pub(crate) fn shift(response: &mut Response, from: Index, to: Index) {
         Response::Range(it) => shift.apply(it.header.as_mut(), &mut it.kvs),
         Response::Put(it) => shift.apply(it.header.as_mut(), it.prev_kv.as_mut_slice()),
         Response::DeleteRange(it) => shift.apply(it.header.as_mut(), &mut it.prev_kvs),
+        Response::Add(it) => shift.apply(it.header.as_mut(), &mut []),
         Response::Command(it) => it.revision += shift.to - shift.from,
         Response::Txn(it) => {
             shift.apply(it.header.as_mut(), &mut []);
@@ -89,6 +90,7 @@ impl Shift {
                 OpResponse::ResponseDeleteRange(it) => {
                     self.apply(it.header.as_mut(), &mut it.prev_kvs);
                 }
+                OpResponse::ResponseAdd(it) => self.apply(it.header.as_mut(), &mut []),
                 OpResponse::ResponseTxn(it) => self.apply_within(it),
             }
         }

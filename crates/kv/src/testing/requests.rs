@@ -5,7 +5,7 @@ use fastrand::Rng;
 use tidemark_etcd::pb::compare::TargetUnion;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{
-    Compare, DeleteRangeRequest, LeaseGrantRequest, LeaseTimeToLiveRequest, PutRequest,
+    AddRequest, Compare, DeleteRangeRequest, LeaseGrantRequest, LeaseTimeToLiveRequest, PutRequest,
     RangeRequest, RequestOp, TxnRequest,
 };
 
@@ -22,18 +22,31 @@ pub struct Requests {
     pub rng: Rng,
     /// The current revision, near which revisions in requests are chosen.
     revision: i64,
+    has_adds: bool,
 }
 
 impl Requests {
     /// Starts the stream that `seed` names.
     pub fn new(seed: u64) -> Self {
-        Self { rng: Rng::with_seed(seed), revision: 0 }
+        Self { rng: Rng::with_seed(seed), revision: 0, has_adds: false }
+    }
+
+    /// Also draws `Add`, which etcd does not have, and values that are numbers.
+    #[must_use]
+    pub fn with_adds(self) -> Self {
+        Self { has_adds: true, ..self }
+    }
+
+    /// Like [`Self::new`], and [with `Add`](Self::with_adds) from the seed `first_with_adds` on.
+    pub fn with_adds_from(first_with_adds: u64, seed: u64) -> Self {
+        Self { has_adds: seed >= first_with_adds, ..Self::new(seed) }
     }
 
     /// The next request, for a state that is at `revision`.
     pub fn next(&mut self, revision: i64) -> Request {
         self.revision = revision;
         match self.rng.u8(..10) {
+            _ if self.has_adds && self.one_in(3) => Request::Add(self.add()),
             0..2 => Request::Range(self.range()),
             2..5 => Request::Put(self.put()),
             5 => Request::DeleteRange(self.delete()),
@@ -75,7 +88,24 @@ impl Requests {
 
     /// Some lie on either side of the length up to which a row holds its value.
     fn value(&mut self) -> Bytes {
+        if self.has_adds && !self.one_in(4) {
+            return self.number().to_string().into();
+        }
         vec![self.rng.u8(..3); [0, 1, 1, 1024, 1025, 5000][self.rng.usize(..6)]].into()
+    }
+
+    fn number(&mut self) -> i64 {
+        if self.one_in(20) {
+            [i64::MIN, i64::MAX][self.rng.usize(..2)]
+        } else {
+            self.rng.i64(-4..9)
+        }
+    }
+
+    fn add(&mut self) -> AddRequest {
+        let [max, initial] = [(); 2].map(|()| self.rng.bool().then(|| self.number()));
+        let min = if self.one_in(4) { self.number() } else { 0 };
+        AddRequest { key: self.key(), delta: self.number().saturating_sub(3), min, max, initial }
     }
 
     fn recent(&mut self) -> i64 {
@@ -148,6 +178,7 @@ impl Requests {
     fn branch(&mut self, depth: u8) -> Vec<RequestOp> {
         let op = |requests: &mut Self| match requests.rng.u8(..9) {
             _ if requests.one_in(500) => None,
+            _ if requests.has_adds && requests.one_in(4) => Some(Op::RequestAdd(requests.add())),
             0..3 => Some(Op::RequestPut(requests.put())),
             3 => Some(Op::RequestDeleteRange(requests.delete())),
             4 if depth > 0 => Some(Op::RequestTxn(requests.txn(depth - 1))),

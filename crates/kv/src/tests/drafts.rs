@@ -83,8 +83,8 @@ impl Leader {
 #[test]
 fn every_interleaving_of_drafts_gives_the_serial_answers() {
     let mut seen = BTreeMap::<_, usize>::new();
-    for seed in 0..600 {
-        let (mut requests, mut leader) = (Requests::new(seed), Leader::new());
+    for seed in 0..800 {
+        let (mut requests, mut leader) = (Requests::with_adds_from(600, seed), Leader::new());
         let mut open: Vec<(DraftTicket, Request, Option<Draft>)> = Vec::new();
         // A slow prefetch, which keeps applied entries in the overlay for a while.
         let mut slow = leader.sequencer.begin();

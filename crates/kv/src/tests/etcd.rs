@@ -195,7 +195,7 @@ fn read_at(txn: &mut TxnRequest, revision: i64) {
         match op {
             Op::RequestRange(range) => range.revision = revision,
             Op::RequestTxn(inner) => read_at(inner, revision),
-            Op::RequestPut(_) | Op::RequestDeleteRange(_) => {}
+            Op::RequestPut(_) | Op::RequestDeleteRange(_) | Op::RequestAdd(_) => {}
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Tests of evaluation and sequencing as a whole, against the serial model and against etcd.
 
+mod adds;
 mod clears;
 mod commands;
 mod drafts;

@@ -73,7 +73,7 @@ impl Leader {
 }
 
 fn agrees_with_the_model(seed: u64) -> bool {
-    let mut requests = Requests::new(seed);
+    let mut requests = Requests::with_adds_from(2000, seed);
     let mut leader = Leader {
         model: Serial::default(),
         state: MemoryState::default(),
@@ -117,7 +117,7 @@ fn agrees_with_the_model(seed: u64) -> bool {
 
 #[test]
 fn every_interleaving_gives_the_serial_answers() {
-    for seed in 0..2000 {
+    for seed in 0..2500 {
         assert!(agrees_with_the_model(seed), "seed {seed}");
     }
 }

@@ -13,8 +13,8 @@ use crate::{
 #[test]
 fn preparing_a_write_changes_no_byte_of_its_entry_or_its_answer() {
     let mut prepared = 0;
-    for seed in 0..200 {
-        let (mut requests, mut model) = (Requests::new(seed), Serial::default());
+    for seed in 0..300 {
+        let (mut requests, mut model) = (Requests::with_adds_from(200, seed), Serial::default());
         for _ in 0..200 {
             let at = model.state.applied().index;
             let request = requests.next(revision(at));
@@ -52,8 +52,8 @@ fn preparing_a_write_changes_no_byte_of_its_entry_or_its_answer() {
 #[test]
 fn the_writes_of_a_batch_have_the_outcomes_that_they_would_have_one_by_one() {
     let mut prepared = 0;
-    for seed in 0..100 {
-        let (mut requests, mut model) = (Requests::new(seed), Serial::default());
+    for seed in 0..200 {
+        let (mut requests, mut model) = (Requests::with_adds_from(100, seed), Serial::default());
         let (mut state, mut batch) = (MemoryState::default(), Prefetched::default());
         let mut sequencer = Sequencer::new(Index(0), ENTRY_BYTES_MAX);
         while model.log.len() < 200 {

@@ -9,6 +9,8 @@ macro_rules! ledger {
             PruneUnderRead,
             /// Pruning an entry from the overlay also drops later changes to the same key.
             PruneLaterWrites,
+            /// An `Add` stores a sum that is out of its bounds.
+            AddIgnoresBounds,
             /// A read sees recent rows although the store lacks an entry before them.
             ShowRowsPastGap,
             /// A read sees recent rows in place of the store's later ones.

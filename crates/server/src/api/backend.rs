@@ -153,6 +153,7 @@ impl Backend {
     /// Makes the checks that are due before a request goes to the driver.
     pub fn check(&self, principal: &Principal, request: &Request) -> Result<(), Failure> {
         request.validate()?;
+        request.check_version(|| self.status.version())?;
         if self.store.differing_rows() > 0 {
             let view = self.store.view();
             request

@@ -254,9 +254,9 @@ impl Call {
         self.responder.is_abandoned(Waker::noop())
     }
 
-    /// Call this before anything is done that the call's client must not cause twice.
+    /// See [`Responder::note_may_take_effect`].
     pub(super) fn note_may_take_effect(&mut self) {
-        self.responder.respond.if_dropped = IfDropped::OutcomeUnknown;
+        self.responder.note_may_take_effect();
     }
 
     pub(super) fn charge(&mut self) -> &mut Charge {
@@ -294,6 +294,11 @@ impl Call {
 }
 
 impl Responder {
+    /// Call this before anything is done that the call's client must not cause twice.
+    pub(super) fn note_may_take_effect(&mut self) {
+        self.respond.if_dropped = IfDropped::OutcomeUnknown;
+    }
+
     /// Begins an answer that is sent in pieces.
     pub(super) fn into_replies(mut self) -> Option<Replies> {
         Some(Replies {

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use super::budget::{Budget, Pool};
-use super::call::Call;
+use super::call::Responder;
 use super::watch_hub::WatchHub;
 use crate::api::backend::Backend;
 use crate::api::call::audit;
@@ -112,14 +112,14 @@ impl Service {
     }
 
     /// Passes a range, a put, a delete or a transaction to the driver, which answers it.
-    pub(super) fn submit(&self, call: Call, request: Request, timeout: Option<Duration>) {
-        let principal = call.requester().principal().clone();
+    pub(super) fn submit(&self, call: Responder, request: Request, timeout: Option<Duration>) {
+        let principal = call.requester.principal().clone();
         self.submit_as(call, principal, request, timeout);
     }
 
     pub(super) fn submit_as(
         &self,
-        call: Call,
+        call: Responder,
         principal: Principal,
         request: Request,
         timeout: Option<Duration>,
@@ -127,9 +127,9 @@ impl Service {
         if let Err(why) = self.backend.check(&principal, &request) {
             return call.fail(&why, &self.metrics);
         }
-        let fallback = self.long_ranges.fallback(&request, call.requester());
-        let witness = audit::witness(call.requester(), &request, &self.aside);
-        let connection = call.requester().connection();
+        let fallback = self.long_ranges.fallback(&request, &call.requester);
+        let witness = audit::witness(&call.requester, &request, &self.aside);
+        let connection = call.requester.connection();
         let about = (Subject::of(&request), !request.is_read_only());
         let client = Caller::of(call, connection, about, fallback, witness);
         self.post(client, self.backend.operation(principal, request), timeout);
@@ -138,13 +138,13 @@ impl Service {
     /// Like [`Self::submit`], for a plain write that has not been decoded.
     pub(super) fn submit_record(
         &self,
-        call: Call,
+        call: Responder,
         record: Record,
         first_key: &[u8],
         timeout: Option<Duration>,
     ) {
         let (connection, about) =
-            (call.requester().connection(), (Subject::new(first_key, &[]), true));
+            (call.requester.connection(), (Subject::new(first_key, &[]), true));
         self.post(
             Caller::of(call, connection, about, None, None),
             Operation::Record(record),

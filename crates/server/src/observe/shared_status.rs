@@ -7,6 +7,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tidemark_core::status::Status;
 use tidemark_etcd::pb::ResponseHeader;
+use tidemark_formats::ClusterVersion;
 use tidemark_replica::{Membership, Replica, Waiting};
 use tokio::sync::Notify;
 
@@ -111,6 +112,11 @@ impl SharedStatus {
     /// listed its own membership, it would show an older one than it has just acknowledged.
     pub fn membership(&self) -> Membership {
         self.membership.lock().clone()
+    }
+
+    /// The cluster's version in that.
+    pub fn version(&self) -> ClusterVersion {
+        self.membership.lock().version
     }
 
     /// Whether that is of a cluster which [serves nothing](tidemark_core::first_version).

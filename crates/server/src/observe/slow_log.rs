@@ -34,6 +34,7 @@ impl Subject {
             Request::Range(it) | Request::Page(it) => Self::new(&it.key, &it.range_end),
             Request::Put(it) => Self::new(&it.key, &[]),
             Request::DeleteRange(it) => Self::new(&it.key, &it.range_end),
+            Request::Add(it) => Self::new(&it.key, &[]),
             Request::Txn(it) => Self::of_txn(it),
             Request::Command(_) => Self::NONE,
             Request::By(_, request) => Self::of(request),
@@ -51,6 +52,7 @@ impl Subject {
             Op::RequestRange(it) => Self::new(&it.key, &it.range_end),
             Op::RequestPut(it) => Self::new(&it.key, &[]),
             Op::RequestDeleteRange(it) => Self::new(&it.key, &it.range_end),
+            Op::RequestAdd(it) => Self::new(&it.key, &[]),
             Op::RequestTxn(it) => Self::of_txn(it),
         }
     }

@@ -66,6 +66,7 @@ pub fn is_allowed(request: &Request, state: &MemoryState) -> bool {
         Request::Range(it) | Request::Page(it) => rights.allow(&Op::RequestRange(it)),
         Request::Put(it) => rights.allow(&Op::RequestPut(it)),
         Request::DeleteRange(it) => rights.allow(&Op::RequestDeleteRange(it)),
+        Request::Add(it) => rights.allow(&Op::RequestAdd(it)),
         Request::Txn(it) => rights.allow(&Op::RequestTxn(it)),
         Request::Command(Command::Grant(_) | Command::ListLeases(_)) => true,
         Request::Command(Command::TimeToLive(it)) => !it.keys || rights.cover_lease(READ, it.id),
@@ -102,6 +103,7 @@ impl Rights<'_> {
                     && (it.lease == 0 || self.cover_lease(WRITE, it.lease))
             }
             Op::RequestDeleteRange(it) => replace(&it.key, &it.range_end, it.prev_kv),
+            Op::RequestAdd(it) => replace(&it.key, &[], true),
             Op::RequestTxn(TxnRequest { compare, success, failure }) => {
                 let mut ops = success.iter().chain(failure).filter_map(|it| it.request.as_ref());
                 compare.iter().all(|it| self.cover(READ, &it.key, &it.range_end))

@@ -34,6 +34,7 @@ mod rehearsals;
 mod relaxed_witnesses;
 mod restores;
 mod rights;
+mod sales;
 mod scenario;
 mod seeds;
 mod senders;

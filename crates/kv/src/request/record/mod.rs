@@ -15,10 +15,11 @@ use std::borrow::Cow;
 
 use bumpalo::Bump;
 use bytes::{BufMut, Bytes};
+use tidemark_formats::ClusterVersion;
 
 use crate::auth::Principal;
 use crate::request::request_ref::{Body, RequestRef};
-use crate::request::{TAG_BY, TAG_DELETE_RANGE, TAG_PUT, TAG_TXN};
+use crate::request::{TAG_ADD, TAG_BY, TAG_DELETE_RANGE, TAG_PUT, TAG_TXN};
 use crate::{Refusal, Request};
 
 const PREFIX_BYTES: usize = size_of::<u32>() + 1;
@@ -38,19 +39,21 @@ pub enum WriteMethod {
     Put = TAG_PUT,
     DeleteRange = TAG_DELETE_RANGE,
     Txn = TAG_TXN,
+    Add = TAG_ADD,
 }
 
 impl Record {
     /// Lays out a client's message without decoding it, and returns the first key in it too.
     ///
     /// It takes only what is surely a valid plain write. Any other message must be decoded and validated, which
-    /// also finds the error that etcd would give.
+    /// also finds the error that etcd would give. `version` is as in [`Request::check_version`].
     pub fn of_message<'a>(
         principal: &Principal,
         method: WriteMethod,
         message: &'a [u8],
+        version: impl Fn() -> ClusterVersion,
     ) -> Option<(Self, &'a [u8])> {
-        let (first_key, may_put) = parse::check(method as u8, message)?;
+        let (first_key, may_put) = parse::check(method as u8, message, version)?;
         let principal = Some(principal).filter(|it| **it != Principal::anonymous());
         let len = principal.map_or(0, |it| 1 + it.encoded_len()) + 1 + message.len();
         let encode = |out: &mut Vec<u8>| {
@@ -242,7 +245,7 @@ mod tests {
     /// Every other request has one of its bytes changed.
     #[test]
     fn a_record_that_is_read_in_place_means_what_prost_decodes() {
-        let (mut requests, mut accepted) = (crate::testing::Requests::new(1), [0; 2]);
+        let (mut requests, mut accepted) = (crate::testing::Requests::new(1).with_adds(), [0; 2]);
         for round in 0..200_000 {
             let (mut bytes, arena) = (Vec::new(), Bump::new());
             requests.next(20).encode(&mut bytes);
@@ -266,7 +269,7 @@ mod tests {
     /// Every other message has one of its bytes changed.
     #[test]
     fn a_message_becomes_a_record_undecoded_only_if_it_is_a_valid_plain_write() {
-        let (mut requests, mut accepted) = (crate::testing::Requests::new(2), 0);
+        let (mut requests, mut accepted) = (crate::testing::Requests::new(2).with_adds(), 0);
         let principals =
             [Principal::anonymous(), Principal::operator(), Principal::named("app".into())];
         for (round, principal) in principals.iter().cycle().enumerate().take(200_000) {
@@ -274,12 +277,16 @@ mod tests {
             requests.next(20).encode(&mut bytes);
             let at = requests.rng.usize(..bytes.len());
             bytes[at] ^= u8::from(round % 2 == 1) << requests.rng.u8(..8);
-            let methods = [WriteMethod::Put, WriteMethod::DeleteRange, WriteMethod::Txn];
+            let version = [ClusterVersion::SECOND, ClusterVersion::THIRD][round / 2 % 2];
+            let methods =
+                [WriteMethod::Put, WriteMethod::DeleteRange, WriteMethod::Txn, WriteMethod::Add];
             if let Some(method) = methods.into_iter().find(|&it| it as u8 == bytes[0])
-                && let Some((record, _)) = Record::of_message(principal, method, &bytes[1..])
+                && let Some((record, _)) =
+                    Record::of_message(principal, method, &bytes[1..], || version)
             {
                 let request = Request::decode(bytes.into()).unwrap().by(principal.clone());
                 assert!(request.validate().is_ok() && request.is_plain_write(), "{request:?}");
+                assert_eq!(request.check_version(|| version), Ok(()));
                 assert_eq!(record.may_put(), request.may_put());
                 assert_eq!(record.decode(), Ok(request));
                 accepted += 1;

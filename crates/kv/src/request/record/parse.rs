@@ -6,12 +6,14 @@
 use bumpalo::Bump;
 use bumpalo::collections::Vec as ArenaVec;
 use tidemark_etcd::pb::compare::CompareTarget;
+use tidemark_formats::ClusterVersion;
 
 use self::Field::{Bytes, Number};
 use crate::entry::frame::{take_number, take_sized};
+use crate::ops::add::{self, Add};
 use crate::ops::op::{Compare, Delete, Op, Put, Range, Txn};
 use crate::ops::validate;
-use crate::request::{NARROW_KEYS_MAX, TAG_DELETE_RANGE, TAG_PUT, TAG_RANGE, TAG_TXN};
+use crate::request::{NARROW_KEYS_MAX, TAG_ADD, TAG_DELETE_RANGE, TAG_PUT, TAG_RANGE, TAG_TXN};
 
 /// The write in a tag and its message, and whether it may put.
 pub(super) fn plain_write<'a>(tagged: &'a [u8], arena: &'a Bump) -> Option<(Op<'a>, bool)> {
@@ -21,20 +23,30 @@ pub(super) fn plain_write<'a>(tagged: &'a [u8], arena: &'a Bump) -> Option<(Op<'
         Op::Txn(txn) => txn.ops().any(is_wanted),
         op => is_wanted(op),
     };
-    let may_put = has(|op| matches!(op, Op::Put(_)));
+    let may_put = has(|op| matches!(op, Op::Put(_) | Op::Add(_)));
     (may_put || has(|op| matches!(op, Op::Delete(_)))).then_some((op, may_put))
 }
 
 /// The first key of a plain write in which no branch writes a key twice, and whether it may put.
-pub(super) fn check(tag: u8, message: &[u8]) -> Option<(&[u8], bool)> {
+pub(super) fn check(
+    tag: u8,
+    message: &[u8],
+    version: impl Fn() -> ClusterVersion,
+) -> Option<(&[u8], bool)> {
     let (mut first_key, mut may_put) = (None, false);
     let (mut written, mut count) = ([(&message[..0], false); NARROW_KEYS_MAX], 0);
     let mut visit = |part| {
-        may_put |= matches!(part, Part::Op(Op::Put(_), _));
+        if matches!(part, Part::Op(Op::Add(_), _)) && version() < add::SINCE {
+            return None;
+        }
+        may_put |= matches!(part, Part::Op(Op::Put(_) | Op::Add(_), _));
         first_key.get_or_insert(match part {
-            Part::Op(Op::Put(Put { key, .. }) | Op::Delete(Delete { key, .. }), branch)
-                if !written[..count].contains(&(key, branch)) =>
-            {
+            Part::Op(
+                Op::Put(Put { key, .. })
+                | Op::Delete(Delete { key, .. })
+                | Op::Add(Add { key, .. }),
+                branch,
+            ) if !written[..count].contains(&(key, branch)) => {
                 written[count] = (key, branch);
                 count += 1;
                 key
@@ -79,6 +91,7 @@ fn leaf(tag: u8, message: &[u8]) -> Option<Op<'_>> {
         TAG_RANGE => range(message).map(Op::Range),
         TAG_PUT => put(message).map(Op::Put),
         TAG_DELETE_RANGE => delete(message).map(Op::Delete),
+        TAG_ADD => add(message).map(Op::Add),
         _ => None,
     }
 }
@@ -155,6 +168,21 @@ fn put(mut rest: &[u8]) -> Option<Put<'_>> {
         }
     }
     validate::put(&put).is_ok().then_some(put)
+}
+
+fn add(mut rest: &[u8]) -> Option<Add<'_>> {
+    let mut add = Add::default();
+    while !rest.is_empty() {
+        match take_field(&mut rest)? {
+            (1, Bytes(key)) => add.key = key,
+            (2, Number(delta)) => add.delta = delta,
+            (3, Number(min)) => add.min = min,
+            (4, Number(max)) => add.max = Some(max),
+            (5, Number(initial)) => add.initial = Some(initial),
+            _ => return None,
+        }
+    }
+    validate::add(&add).is_ok().then_some(add)
 }
 
 fn delete(mut rest: &[u8]) -> Option<Delete<'_>> {

@@ -140,6 +140,7 @@ fn widest_write(txn: &TxnRequest) -> Option<Span<'_>> {
         txn.success.iter().chain(&txn.failure).filter_map(|op| match op.request.as_ref()? {
             Op::RequestRange(_) => None,
             Op::RequestPut(put) => Some(Span::Key(&put.key)),
+            Op::RequestAdd(add) => Some(Span::Key(&add.key)),
             Op::RequestDeleteRange(delete) => Some(Span::new(&delete.key, &delete.range_end)),
             Op::RequestTxn(inner) => widest_write(inner),
         });
@@ -167,12 +168,14 @@ struct Done {
     delete: Option<Deleted>,
     #[prost(message, tag = "4")]
     txn: Option<Branch>,
+    #[prost(message, tag = "14")]
+    add: Option<()>,
 }
 
 impl Branch {
     fn keys(&self) -> i64 {
-        let keys = |Done { put, delete, txn }: &Done| {
-            i64::from(put.is_some())
+        let keys = |Done { put, delete, txn, add }: &Done| {
+            i64::from(put.or(*add).is_some())
                 + delete.as_ref().map_or(0, |it| it.keys)
                 + txn.as_ref().map_or(0, Self::keys)
         };

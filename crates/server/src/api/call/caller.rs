@@ -8,8 +8,8 @@ use tidemark_kv::{EncodedResponse, Refusal};
 use tokio::sync::oneshot;
 
 use crate::api::budget::{Charge, Pool};
+use crate::api::call::Responder;
 use crate::api::call::audit::Witness;
-use crate::api::call::{Call, Responder};
 use crate::observe::calls::CallKind;
 use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
@@ -50,16 +50,15 @@ pub(crate) struct Stream {
 
 impl Caller {
     pub(in crate::api) fn of(
-        mut call: Call,
+        mut responder: Responder,
         connection: u64,
         (subject, is_write): (Subject, bool),
         fallback: Option<Fallback>,
         witness: Option<Witness>,
     ) -> Self {
         if is_write {
-            call.note_may_take_effect();
+            responder.note_may_take_effect();
         }
-        let responder = call.into_responder();
         Self::Stream(Stream {
             responder,
             connection,

@@ -51,10 +51,10 @@ pub(in crate::api) fn txn(bytes: Bytes) -> Result<TxnRequest, Failure> {
     flat(bytes)
 }
 
-/// Whether an encoded transaction has a put or a delete outside its nested transactions.
+/// Whether an encoded transaction has a write outside its nested transactions.
 pub(in crate::api) fn txn_writes(txn: &[u8]) -> bool {
     const BRANCHES: [u32; 2] = [2, 3];
-    const WRITES: [u32; 2] = [2, 3];
+    const WRITES: [u32; 3] = [2, 3, 14];
     let ops = messages(txn).filter(|(field, _)| BRANCHES.contains(field));
     ops.flat_map(|(_, op)| messages(op)).any(|(field, _)| WRITES.contains(&field))
 }

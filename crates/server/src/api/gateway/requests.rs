@@ -155,7 +155,8 @@ fn drop_ignored(kind: &MessageDescriptor, json: &mut Value) {
                 }
                 _ => {}
             }
-            field.is_some()
+            // An `Add` whose `max` is misspelt would oversell.
+            field.is_some() || kind.name() == "AddRequest"
         }),
         _ => {}
     }

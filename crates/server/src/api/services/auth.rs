@@ -82,7 +82,12 @@ fn query<Q: Message + Default + 'static>(command: fn(Q) -> Command) -> Handler {
         match call.request().await.and_then(decode::small) {
             Ok(request) => {
                 let principal = call.requester().principal().clone().confirmed();
-                service.submit_as(call, principal, Request::Command(command(request)), None);
+                service.submit_as(
+                    call.into_responder(),
+                    principal,
+                    Request::Command(command(request)),
+                    None,
+                );
             }
             Err(why) => call.fail(&why, &service.metrics),
         }

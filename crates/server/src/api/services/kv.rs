@@ -14,7 +14,7 @@ use tidemark_etcd::pb::LeaseGrantRequest;
 use tidemark_kv::{Command, Record, Request, WriteMethod};
 
 use crate::api::call::decode;
-use crate::api::call::{Call, FRAME_BYTES_MAX};
+use crate::api::call::{Call, FRAME_BYTES_MAX, Responder};
 use crate::api::service::Service;
 use crate::api::services::watch::{Library, proxy};
 use crate::gate::{Gate, Gates};
@@ -40,14 +40,25 @@ pub(in crate::api) struct Kv {
 }
 
 pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
-    let decode: Decode = match head.uri.path() {
-        method::PUT => |bytes| decode::flat(bytes).map(Request::Put),
-        method::TXN => |bytes| decode::txn(bytes).map(Request::Txn),
-        method::RANGE => match range_count(head)? {
-            RangeCount::Exact => |bytes| decode::flat(bytes).map(Request::Range),
-            RangeCount::Skip => |bytes| decode::flat(bytes).map(Request::Page),
+    let kv = match head.uri.path() {
+        method::PUT => Kv::write(WriteMethod::Put),
+        method::TXN => Kv::write(WriteMethod::Txn),
+        method::RANGE => Kv {
+            may_be_proxy: Library::of(&head.headers) == Library::BareGo,
+            ..Kv::range(range_count(head)?)
         },
-        method::DELETE_RANGE => |bytes| decode::flat(bytes).map(Request::DeleteRange),
+        method::DELETE_RANGE => Kv::write(WriteMethod::DeleteRange),
+        method::ADD => Kv::write(WriteMethod::Add),
+        path => {
+            let Some(decode) = command(path) else { return Ok(None) };
+            Kv { is_command: true, ..Kv::new(decode) }
+        }
+    };
+    Ok(Some(kv.with_timeout(timeout_of(head))))
+}
+
+fn command(path: &str) -> Option<Decode> {
+    Some(match path {
         method::COMPACT => |bytes| decode::flat(bytes).map(Command::Compact).map(Request::Command),
         crate::api::own::RELEASE_SPANS => {
             |bytes| decode::flat(bytes).map(Command::ReleaseSpans).map(Request::Command)
@@ -59,25 +70,8 @@ pub(in crate::api) fn method(head: &Parts) -> Result<Option<Kv>, Failure> {
         method::LEASE_LEASES => {
             |bytes| decode::flat(bytes).map(Command::ListLeases).map(Request::Command)
         }
-        _ => return Ok(None),
-    };
-    let write = match head.uri.path() {
-        method::PUT => Some(WriteMethod::Put),
-        method::DELETE_RANGE => Some(WriteMethod::DeleteRange),
-        method::TXN => Some(WriteMethod::Txn),
-        _ => None,
-    };
-    Ok(Some(Kv {
-        decode,
-        write,
-        is_command: !matches!(
-            head.uri.path(),
-            method::PUT | method::TXN | method::RANGE | method::DELETE_RANGE
-        ),
-        may_be_proxy: head.uri.path() == method::RANGE
-            && Library::of(&head.headers) == Library::BareGo,
-        timeout: timeout_of(head),
-    }))
+        _ => return None,
+    })
 }
 
 /// Gives a grant that has no id a positive one.
@@ -93,7 +87,8 @@ pub(super) fn grant(mut request: LeaseGrantRequest) -> Command {
 }
 
 /// Whether a `Range` with a limit counts the keys beyond it.
-enum RangeCount {
+#[derive(Clone, Copy)]
+pub(super) enum RangeCount {
     /// It counts every key in the range, as etcd does.
     Exact,
     /// It stops once the page is full, and gives a count of -1.
@@ -129,13 +124,29 @@ fn parse_timeout(header: &HeaderValue) -> Option<Duration> {
 }
 
 impl Kv {
-    /// Decodes a request so that it will not keep h2's read buffer alive, for which nothing is charged.
-    fn decode_to_keep(&self, bytes: Bytes) -> Result<Request, Failure> {
-        (self.decode)(if bytes.len() > FRAME_BYTES_MAX {
-            bytes
-        } else {
-            Bytes::copy_from_slice(&bytes)
+    fn new(decode: Decode) -> Self {
+        Self { decode, write: None, is_command: false, may_be_proxy: false, timeout: None }
+    }
+
+    pub(super) fn range(count: RangeCount) -> Self {
+        Self::new(match count {
+            RangeCount::Exact => |bytes| decode::flat(bytes).map(Request::Range),
+            RangeCount::Skip => |bytes| decode::flat(bytes).map(Request::Page),
         })
+    }
+
+    pub(super) fn write(method: WriteMethod) -> Self {
+        let decode: Decode = match method {
+            WriteMethod::Put => |bytes| decode::flat(bytes).map(Request::Put),
+            WriteMethod::DeleteRange => |bytes| decode::flat(bytes).map(Request::DeleteRange),
+            WriteMethod::Txn => |bytes| decode::txn(bytes).map(Request::Txn),
+            WriteMethod::Add => |bytes| decode::flat(bytes).map(Request::Add),
+        };
+        Self { write: Some(method), ..Self::new(decode) }
+    }
+
+    pub(super) fn with_timeout(self, timeout: Option<Duration>) -> Self {
+        Self { timeout, ..self }
     }
 
     fn writes(&self, request: &[u8]) -> bool {
@@ -157,20 +168,40 @@ impl Kv {
         call: Call,
         request: Result<Bytes, Failure>,
     ) {
-        let gate =
-            request.as_ref().ok().and_then(|it| self.gate_for(it, &service.backend.status.gates));
-        if gate.is_some_and(|gate| !gate.admits(call.other_calls())) {
+        let (other_calls, call) = (call.other_calls(), call.into_responder());
+        match request {
+            Ok(message) => {
+                self.serve_message(service, (call, other_calls), &message, || kept(&message));
+            }
+            Err(Failure::Overloaded) => {
+                call.fail(&Failure::no_room(service.backend.status.has_leader()), &service.metrics);
+            }
+            Err(why) => call.fail(&why, &service.metrics),
+        }
+    }
+
+    /// Takes one request, whose connection has so many other calls open. `keep` gives the message as it may be kept.
+    pub(super) fn serve_message(
+        self,
+        service: &Arc<Service>,
+        (call, other_calls): (Responder, usize),
+        message: &[u8],
+        keep: impl FnOnce() -> Bytes,
+    ) {
+        let status = &service.backend.status;
+        let gate = self.gate_for(message, &status.gates);
+        if gate.is_some_and(|gate| !gate.admits(other_calls)) {
             return call.fail(&Failure::Overloaded, &service.metrics);
         }
-        if let (Some(method), Ok(message)) = (self.write, &request)
+        if let Some(method) = self.write
             && service.backend.store.differing_rows() == 0
             && let Some((record, first_key)) =
-                Record::of_message(call.requester().principal(), method, message)
+                Record::of_message(call.requester.principal(), method, message, || status.version())
         {
             return service.submit_record(call, record, first_key, self.timeout);
         }
-        let is_large = request.as_ref().is_ok_and(|bytes| bytes.len() > QUICK_TXN_BYTES_MAX);
-        match request.and_then(|bytes| self.decode_to_keep(bytes)) {
+        let is_large = message.len() > QUICK_TXN_BYTES_MAX;
+        match (self.decode)(keep()) {
             Ok(request @ Request::Txn(_)) if is_large && request.is_wide() => {
                 let moved = Arc::clone(service);
                 service.aside.spawn(async move { moved.submit(call, request, self.timeout) });
@@ -183,12 +214,14 @@ impl Kv {
                 call.fail(&proxy::refusal(), &service.metrics);
             }
             Ok(request) => service.submit(call, request, self.timeout),
-            Err(Failure::Overloaded) => {
-                call.fail(&Failure::no_room(service.backend.status.has_leader()), &service.metrics);
-            }
             Err(why) => call.fail(&why, &service.metrics),
         }
     }
+}
+
+/// A message that will not keep h2's read buffer alive, for which nothing is charged.
+fn kept(message: &Bytes) -> Bytes {
+    if message.len() > FRAME_BYTES_MAX { message.clone() } else { Bytes::copy_from_slice(message) }
 }
 
 #[cfg(test)]
@@ -204,7 +237,7 @@ mod tests {
         for path in [method::DELETE_RANGE, method::RANGE] {
             let head = http::Request::post(path).body(()).unwrap().into_parts().0;
             let buffer = Bytes::from(delete.encode_to_vec());
-            let request = method(&head).unwrap().unwrap().decode_to_keep(buffer.clone()).unwrap();
+            let request = (method(&head).unwrap().unwrap().decode)(kept(&buffer)).unwrap();
             assert!(buffer.is_unique(), "{request:?}");
         }
     }

@@ -14,7 +14,7 @@ use tidemark_mutant::{Area, Mutant};
 
 use super::scenario::{CAUGHT, SOUGHT};
 use super::seeds::threads;
-use super::{deletes, past, rights};
+use super::{deletes, past, rights, sales};
 use crate::plan::FIRST_MIXED_SEED;
 use crate::soak::Soak;
 use crate::violation::Promise;
@@ -27,6 +27,9 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Area::Disks => disks::scenario_test(mutant),
         Area::Histories => histories::scenario_test(mutant),
         Area::Leases => leases::scenario_test(mutant),
+        _ if mutant == Mutant::AddIgnoresBounds => {
+            Some(sales::a_capacity_is_sold_out_and_never_oversold)
+        }
         Area::Deletes | Area::Ledger | Area::Rights | Area::Store => None,
         Area::Members => members::scenario_test(mutant),
     }
