@@ -46,8 +46,10 @@ pub struct StoreConfig {
     pub compaction_threads: usize,
     /// Garbage in blob files may take this much disk space, plus a share that grows with the state.
     pub garbage_bytes_min: u64,
-    /// That share is as large as the live blobs, up to this size. Beyond it, it is a third of them.
+    /// That share is as large as the live blobs, up to this size.
     pub lenient_garbage_bytes: u64,
+    /// Beyond it, there is at most one byte of garbage for this many live ones.
+    pub live_bytes_per_garbage_byte: u64,
     /// How far garbage collection may fall behind the writes. From half of this, clients are slowed.
     pub collection_debt_bytes_max: u64,
     /// The newest blob files stay in the page cache up to this total size. Older ones are evicted.
@@ -84,6 +86,7 @@ impl StoreConfig {
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),
             garbage_bytes_min: memory_bytes as u64 / 4,
             lenient_garbage_bytes: 16 * GIB,
+            live_bytes_per_garbage_byte: 3,
             collection_debt_bytes_max: (2 * memory_bytes as u64).min(2 * GIB),
             cached_value_bytes: memory_bytes as u64 / 8,
             file_bytes_max: u64::MAX,
@@ -110,7 +113,8 @@ impl StoreConfig {
     /// How much garbage may lie beside this many bytes of live blobs. More of it means less
     /// copying, so only a state that is large enough for its disk to matter is held to a third.
     pub(crate) fn garbage_bytes_max(&self, live_bytes: u64) -> u64 {
-        self.garbage_bytes_min + live_bytes.min(self.lenient_garbage_bytes).max(live_bytes / 3)
+        let strict_bytes = live_bytes / self.live_bytes_per_garbage_byte;
+        self.garbage_bytes_min + live_bytes.min(self.lenient_garbage_bytes).max(strict_bytes)
     }
 
     pub(crate) fn table_file_bytes(&self) -> u64 {

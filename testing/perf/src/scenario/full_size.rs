@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -11,11 +12,13 @@ use tidemark_bench::{ComputedKeys, Load, Point};
 use tidemark_cluster::remove_dir_if_present;
 use tidemark_harness::cgroup::Cgroup;
 use tidemark_log::Term;
+use tidemark_store::{Store, StoreConfig};
 
 use super::harness::Harness;
 use super::loss::{await_catch_up, kill};
 use super::minutes::Minutes;
 use super::nodes::{NODES, Nodes, SHORT_WAIT};
+use super::usage::Totals;
 use crate::computed::{Shape, generate, graft};
 use crate::disks::DiskKind;
 
@@ -85,6 +88,49 @@ pub(super) fn steady(harness: &mut Harness) -> Result<()> {
         harness.results.at_most_anyway("return from behind the log, s", seconds, RETURN_S);
     }
     fs::write(harness.out().join("minutes.json"), serde_json::to_string(&minutes)?)?;
+    Ok(())
+}
+
+/// Opens the state in this process, with a tighter bound on its garbage, and times the collector for `--seconds`.
+///
+/// There is no log to yield to, so this is the most that it can do. `--memory` is the state's half of `--memory-limit`.
+pub(super) fn collection(harness: &mut Harness) -> Result<()> {
+    let (args, shape) = (harness.args.clone(), Shape::new(harness.args.keys));
+    ensure!(
+        matches!(args.disks.kind, DiskKind::Fast | DiskKind::Network),
+        "collection needs --disks fast or network"
+    );
+    println!("  state    {shape}");
+    let generated = generated_state(&shape, args.states.as_deref().unwrap_or(harness.dir()))?;
+    harness.computed_state = Some(generated.clone());
+    let mut nodes = harness.cluster_of(1, "")?;
+    nodes.measures_disk = false;
+    give_state(&mut nodes, &shape, &generated)?;
+
+    let config = StoreConfig {
+        garbage_bytes_min: 0,
+        lenient_garbage_bytes: 0,
+        live_bytes_per_garbage_byte: 8,
+        ..StoreConfig::with_memory(args.memory.map_or(2 << 30, |size| size.as_u64() as usize))
+    };
+    let path = nodes.cluster.nodes()[0].data_dir.join("state");
+    let store = Store::open(&path, config, Arc::new(|_| true))?;
+    let cpu_s = || Totals::of(std::process::id()).map_or(0.0, |totals| totals.cpu_s);
+    let (before, cpu_before, began) = (store.poll()?, cpu_s(), Instant::now());
+    let (mut after, mut seconds) = (before, 0.0);
+    while began.elapsed() < harness.length() {
+        std::thread::sleep(Duration::from_millis(20));
+        let stats = store.poll()?;
+        if stats.disk_bytes < after.disk_bytes {
+            (after, seconds) = (stats, began.elapsed().as_secs_f64());
+        }
+    }
+    ensure!(after.disk_bytes < before.disk_bytes, "nothing was collected");
+    let freed_mb = (before.disk_bytes - after.disk_bytes) as f64 / 1e6;
+    let copied_mb = (after.compacted_bytes - before.compacted_bytes) as f64 / 1e6;
+    harness.results.note("freed, MB/s", freed_mb / seconds);
+    harness.results.note("written, MB/s", copied_mb / seconds);
+    harness.results.note("CPU for each GB freed, s", (cpu_s() - cpu_before) / freed_mb * 1e3);
     Ok(())
 }
 

@@ -81,6 +81,7 @@ const SCENARIOS: &[Scenario] = &[
     Scenario("restart", scale::restart, "a node with --size [50GB] of log, a torn tail and a cold cache"),
     Scenario("large-state", scale::large_state, "cold keys, as the state doubles up to --size [8GB] in --memory"),
     Scenario("steady", full_size::steady, "the main job on --keys, with old keys and deletes, minute by minute"),
+    Scenario("collection", full_size::collection, "garbage collection alone and at its full speed, on --keys"),
     Scenario("memory", scale::memory, "peak memory under overload, with a frozen follower"),
 ];
 
@@ -207,7 +208,8 @@ enum Clients {
 pub fn run(args: &Args) -> Result<()> {
     let mut args = args.clone();
     // The old files of a computed state are served by an emulated disk.
-    if args.scenarios.iter().any(|it| it.0 == "steady") && args.disks.kind == DiskKind::Shared {
+    let is_computed = args.scenarios.iter().any(|it| matches!(it.0, "steady" | "collection"));
+    if is_computed && args.disks.kind == DiskKind::Shared {
         args.disks.kind = DiskKind::Fast;
     }
     let args = &args;
