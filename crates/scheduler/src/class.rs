@@ -26,6 +26,10 @@ pub enum Class {
     Deletion,
     /// Reading the state's copies of entries that the log is waiting to drop.
     Recheck,
+    /// Reading tables to count new keys, or to have their filters in the page cache.
+    Tables,
+    /// Counting all keys again, in each pass of the scrub.
+    Recount,
 }
 
 /// What a class is entitled to while the log is busy. Rates are in bytes a second.
@@ -47,7 +51,7 @@ pub(crate) struct Terms {
 
 impl Class {
     /// Every class, in the order of their numbers.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::OldLog,
         Self::Member,
         Self::Blobs,
@@ -58,6 +62,8 @@ impl Class {
         Self::Scrub,
         Self::Deletion,
         Self::Recheck,
+        Self::Tables,
+        Self::Recount,
     ];
 
     pub(crate) fn terms(self) -> Terms {
@@ -73,13 +79,21 @@ impl Class {
             Self::Scrub =>      ( 2.0,  64.0, 1.15, 0.5, Some(1.0)),
             Self::Deletion =>   (16.0, 128.0, 1.15, 0.7, None),
             Self::Recheck =>    ( 2.0,  64.0, 1.15, 0.5, None),
+            Self::Tables =>     ( 4.0,  64.0, 1.15, 0.7, None),
+            Self::Recount =>    ( 2.0,   2.0, 1.0,  1.0, None),
         };
         Terms { floor: floor * MIB, resting: resting * MIB, growth, cut, weight }
     }
 
+    /// As its urgency nears 1, its floor rises to this multiple. At the peak of a large state, collection needs
+    /// 60 times its floor for good, and should get that at an even pace.
+    pub(crate) fn urgent_floor(self) -> f64 {
+        if self == Self::Collection { 256.0 } else { 64.0 }
+    }
+
     /// Whether every member has this work at about the same time, so that they should take turns.
     pub(crate) fn takes_turns(self) -> bool {
-        matches!(self, Self::State | Self::Collection | Self::Scrub | Self::Deletion)
+        matches!(self, Self::State | Self::Collection | Self::Scrub | Self::Deletion | Self::Tables)
     }
 
     /// Whether it yields to slow commits, and not only to a slow log. Commits are quickest once a member that

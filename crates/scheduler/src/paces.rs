@@ -30,8 +30,6 @@ const USED_SHARE: f64 = 0.7;
 const USED_SHARE_MIN: f64 = 0.25;
 /// In each idle period, a class's rate returns to its resting one by this share of their ratio.
 const RETURN_SHARE: f64 = 0.02;
-/// As its urgency nears 1, a class's floor rises to this multiple.
-const URGENT_FLOOR: f64 = 64.0;
 /// A catch-up that is slower than the writes never ends, and such a recheck lets the log grow. So the floor of each is
 /// this multiple of their rate.
 const CATCH_UP_FLOOR: f64 = 1.5;
@@ -126,7 +124,8 @@ impl Paces {
     }
 
     fn floor(&self, class: Class) -> f64 {
-        let floor = class.terms().floor * URGENT_FLOOR.powf(self.urgencies[class as usize].into());
+        let urgency = self.urgencies[class as usize].into();
+        let floor = class.terms().floor * class.urgent_floor().powf(urgency);
         let catch_up = CATCH_UP_FLOOR * self.log_bytes_per_sec;
         match class {
             Class::OldLog | Class::Recheck => floor.max(catch_up),

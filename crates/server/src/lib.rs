@@ -46,7 +46,8 @@
 //! | `state-warmer` | 0 or 1 | Reads the tables' filters and indexes into the page cache. |
 //! | `state-counter` | 0 or 1 | Splits the buckets by which keys are counted. |
 //! | `log-allocator`, `log-watchdog` | 1 each | Prepare and delete segments, and report a stalled disk. |
-//! | `state-blobs`, `state-collector` | 1 each | Write blob files, collect their garbage, and repair them. |
+//! | `state-blobs` | 1 | Writes blob files. |
+//! | `state-collector` | 1 to 4 | Collect the garbage of blob files, and repair them. |
 //! | `state-compactor` | 0 or 1 | Compacts expired undo records, and tombstones while space is short. RocksDB has threads of its own as well. |
 //! | `state-deleter` | 1 | Deletes files slowly. |
 //! | `scrub` | 0 or 1 | Rereads the log and the state to find corruption. |

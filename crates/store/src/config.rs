@@ -44,13 +44,16 @@ pub struct StoreConfig {
     pub open_files_max: usize,
     /// How many threads compact, at low priority. One more flushes the memtables, at normal priority.
     pub compaction_threads: usize,
+    /// How many blob files are rewritten at once.
+    pub collection_threads: usize,
     /// Garbage in blob files may take this much disk space, plus a share that grows with the state.
     pub garbage_bytes_min: u64,
     /// That share is as large as the live blobs, up to this size.
     pub lenient_garbage_bytes: u64,
     /// Beyond it, there is at most one byte of garbage for this many live ones.
     pub live_bytes_per_garbage_byte: u64,
-    /// How far garbage collection may fall behind the writes. From half of this, clients are slowed.
+    /// How far garbage collection may fall behind the writes, unless the state is large and its disk has room for
+    /// more. From half of the limit, clients are slowed.
     pub collection_debt_bytes_max: u64,
     /// The newest blob files stay in the page cache up to this total size. Older ones are evicted.
     pub cached_value_bytes: u64,
@@ -84,6 +87,7 @@ impl StoreConfig {
             // An open table holds some tens of KB that the cache does not account for.
             open_files_max: (memory_bytes / (256 * KIB)).min(files_allowed / 4).max(32),
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),
+            collection_threads: (memory_bytes / (64 * MIB)).clamp(1, 4),
             garbage_bytes_min: memory_bytes as u64 / 4,
             lenient_garbage_bytes: 16 * GIB,
             live_bytes_per_garbage_byte: 3,

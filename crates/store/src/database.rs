@@ -399,8 +399,11 @@ impl Database {
         }
         while self.rocks.is_split_due() && !self.blobs.is_closed() {
             // Counts scan meanwhile, so any damage is left to them and to the scrub.
+            let class =
+                if self.rocks.is_only_recount_due() { Class::Recount } else { Class::Tables };
             let Ok(bytes) = self.rocks.split_buckets() else { break };
-            context.config.scheduler.take(Class::Collection, bytes);
+            let naps = context.config.scheduler.turn(class, bytes);
+            naps.take_while(|_| !self.blobs.is_closed()).for_each(std::thread::sleep);
         }
     }
 

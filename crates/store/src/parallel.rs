@@ -10,14 +10,15 @@ use crate::error::StoreError;
 /// Each thread reads the disk about half of the time, so these keep two or three cores busy.
 pub(crate) const THREADS_MAX: usize = 6;
 
-/// Runs `helper` on up to `count` new threads, and meanwhile `own`, which is told how many have started.
+/// Runs `helper` on up to `count` new threads of the caller's name, and meanwhile `own`, which is told how many have started.
 fn with_helpers<T: Send, R>(
     count: usize,
     helper: impl Fn() -> T + Sync,
     own: impl FnOnce(usize) -> R,
 ) -> (Vec<T>, R) {
+    let name = thread::current().name().unwrap_or("transfer").to_owned();
     thread::scope(|scope| {
-        let spawn = |_| thread::Builder::new().name("transfer".into()).spawn_scoped(scope, &helper);
+        let spawn = |_| thread::Builder::new().name(name.clone()).spawn_scoped(scope, &helper);
         let helpers: Vec<_> = (0..count).flat_map(spawn).collect();
         let own = own(helpers.len());
         (helpers.into_iter().map(|it| it.join().expect("a job does not panic")).collect(), own)

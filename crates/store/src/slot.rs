@@ -57,7 +57,7 @@ impl Slot {
         Self { id, offset, len, check: bytes.get_uint_le(bytes.len()) }
     }
 
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    pub fn encode(&self, out: &mut impl BufMut) {
         out.put_u64_le(self.id.index.0);
         for number in [self.id.ordinal, self.offset, self.len] {
             out.put_u32_le(number);

@@ -199,9 +199,11 @@ impl BlobCatalog {
     /// Records that the blobs up to `last` are now in `new` files. `done` are the oldest buffers,
     /// which hold nothing later than that.
     pub fn finish_flush(&self, new: Vec<Arc<BlobFile>>, last: Index, done: &[Arc<BlobBuffer>]) {
-        self.debt.charge(new.iter().map(|file| file.record().values.size).sum());
+        let size = |files: &[Arc<BlobFile>]| files.iter().map(|it| it.record().values.size).sum();
+        self.debt.charge(size(&new));
         let _files_stay_the_same = self.collected.lock();
         let files: Arc<[_]> = self.files().iter().cloned().chain(new).collect();
+        self.debt.set_limit(size(&files), self.context.free_space.bytes());
         for (index, len) in done.iter().flat_map(|buffer| &buffer.replaced) {
             if let Some(file) = file_of(&files, *index) {
                 file.add_dead_bytes(*len);
@@ -222,7 +224,7 @@ impl BlobCatalog {
     /// up to `horizon`. `replacement` is called while no flush can add to the old files' garbage.
     ///
     /// Only the collector removes files, and a flush adds its own at the end. So places that the
-    /// collector noted earlier are still right.
+    /// collector noted earlier are still right, unless it has replaced files before them.
     pub fn replace_files(
         &self,
         places: Range<usize>,

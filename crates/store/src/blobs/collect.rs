@@ -4,16 +4,21 @@
 //! the tombstones of one blob file are read with one scan. The [`Policy`] chooses the files, and
 //! the [debt](super::debt) sets their urgency. A damaged file is rewritten whatever its garbage, with the
 //! values that [`Repair`] supplies.
+//!
+//! It works in *rounds* of a few rewrites. One thread chooses them, finds what is live, and changes the catalog.
+//! Only the [copying](super::copy) has several threads, and no two of those share a file.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
-use tidemark_scheduler::Class;
 
 use super::catalog::BlobCatalog;
+use super::copy::Copier;
 use super::file::BlobFile;
 use super::horizon::Horizon;
 use super::list::BlobRecord;
@@ -21,9 +26,9 @@ use super::policy::{FileSize, Policy, Rewrite};
 use super::repair::Repair;
 use super::retained::Retained;
 use super::tombstones::BlobTombstones;
-use super::writer::BlobWriter;
 use crate::error::StoreError;
-use crate::slot::{GAP_BYTES_MAX, Slot, runs};
+use crate::parallel::fold_on_threads;
+use crate::slot::Slot;
 
 /// The list is saved once for this many rewrites, or for inputs of the size of this many full files.
 const REWRITES_PER_SAVE_MAX: u64 = 8;
@@ -54,12 +59,34 @@ impl Liveness {
     }
 }
 
-/// How a rewrite ended.
-enum Outcome {
-    /// The inputs have been replaced in the catalog.
-    Done { kept_bytes: u64, obsolete_tombstones: Vec<ValueId> },
-    /// Nothing was written, because the inputs have this to keep, and that is too much.
-    TooMuchIsLive(Vec<Retained>),
+/// A rewrite whose live blobs are known.
+struct Job {
+    places: Range<usize>,
+    inputs: Vec<(Arc<BlobFile>, Liveness)>,
+    is_merge: bool,
+}
+
+impl Job {
+    fn bytes(&self) -> u64 {
+        self.inputs.iter().map(|(file, _)| file.record().values.size).sum()
+    }
+
+    fn kept_bytes(&self) -> u64 {
+        self.inputs.iter().map(|(_, found)| found.kept_bytes()).sum()
+    }
+
+    /// Writes the new file, unless there is nothing to keep.
+    fn copy(&self, copier: &Copier<'_>) -> Result<Option<BlobRecord>, StoreError> {
+        let inputs: Vec<_> = self.inputs.iter().map(|(file, it)| (file, &it.kept[..])).collect();
+        (self.kept_bytes() > 0).then(|| copier.copy(&inputs)).transpose()
+    }
+}
+
+/// What has been replaced in the catalog, and may be deleted once the list is saved.
+#[derive(Default)]
+struct Obsolete {
+    files: Vec<Arc<BlobFile>>,
+    tombstones: Vec<ValueId>,
 }
 
 /// What garbage collection remembers from one rewrite to the next.
@@ -148,22 +175,28 @@ impl<T: BlobTombstones> Collector<'_, T> {
         };
         let kept_bytes_max = self.catalog.context().free_space.room_bytes().unwrap_or(u64::MAX);
         let rewrite = Rewrite { places: at..at + 1, kept_bytes_max };
-        let inputs = &files[at..=at];
-        let obsolete_tombstones = match self.rewrite(inputs, &rewrite, self.horizon.index()) {
-            Ok(Outcome::Done { obsolete_tombstones, .. }) => obsolete_tombstones,
-            Ok(Outcome::TooMuchIsLive(_)) | Err(StoreError::Unrepaired { .. }) => return Ok(false),
+        let (horizon, mut obsolete) = (self.horizon.index(), Obsolete::default());
+        let rewritten = self.plan(&files, &rewrite, horizon, &mut Run::default()).and_then(|job| {
+            let Some(job) = job else { return Ok(false) };
+            let output = job.copy(&Copier::new(self.catalog))?;
+            self.replace(job, output, horizon, &mut obsolete);
+            Ok(true)
+        });
+        match rewritten {
+            Ok(true) => {}
+            Ok(false) | Err(StoreError::Unrepaired { .. }) => return Ok(false),
             Err(error) if error.is_shortage() => return Ok(false),
             Err(error) => return Err(error),
-        };
-        self.save_list_then_delete(inputs.to_vec())?;
-        tracing::info!("{} has been rewritten", inputs[0].values_path().display());
-        self.delete_tombstones(&obsolete_tombstones)?;
+        }
+        self.save_list_then_delete(obsolete.files)?;
+        tracing::info!("{} has been rewritten", files[at].values_path().display());
+        self.delete_tombstones(&obsolete.tombstones)?;
         Ok(true)
     }
 
-    /// Does a few rewrites, and deletes the files that they replace. Returns whether there were any.
+    /// Does a few rounds, and deletes the files that they replace. Returns whether there were any.
     fn collect_batch(&self, run: &mut Run) -> Result<bool, StoreError> {
-        let (context, debt) = (self.catalog.context(), self.catalog.debt());
+        let context = self.catalog.context();
         let horizon = self.horizon.index();
         if run.horizon != horizon {
             run.horizon = horizon;
@@ -172,64 +205,160 @@ impl<T: BlobTombstones> Collector<'_, T> {
         // An old file's space is freed only after a save, and the next rewrite may need that space.
         let rewrites_max = if context.free_space.is_short() { 1 } else { REWRITES_PER_SAVE_MAX };
         let file_bytes = context.config.blob_file_bytes_max();
-        let mut batch_bytes = 0;
-        let mut old_files = Vec::new();
-        let mut old_tombstones = Vec::new();
-        while batch_bytes < rewrites_max * file_bytes
-            && !self.catalog.is_closed()
-            && !self.tombstones.has_failed()
-        {
-            let files = self.catalog.files();
-            let eligible = &files[..files.partition_point(|file| file.last() <= horizon)];
-            let damaged = self.catalog.damage().known().files;
-            let size_of = |file: &Arc<BlobFile>| {
-                if damaged.contains(&file.record().number) {
-                    FileSize::never_chosen(&context.config)
-                } else {
-                    run.size_of(file)
-                }
-            };
-            let sizes: Vec<_> = eligible.iter().map(size_of).collect();
-            let room_bytes = context.free_space.room_bytes();
-            let policy = Policy { files: &sizes, config: &context.config, room_bytes };
-            debt.set_backlog(policy.backlog_bytes());
-            let Some(rewrite) = run.choose(&policy) else { break };
-
-            let inputs = &files[rewrite.places.clone()];
-            match self.rewrite(inputs, &rewrite, horizon) {
-                Ok(Outcome::Done { kept_bytes, obsolete_tombstones }) => {
-                    let bytes: u64 = sizes[rewrite.places].iter().map(|size| size.bytes).sum();
-                    debt.pay(if run.was_last_a_merge { bytes } else { bytes - kept_bytes });
-                    batch_bytes += bytes.max(file_bytes);
-                    old_files.extend_from_slice(inputs);
-                    old_tombstones.extend(obsolete_tombstones);
-                }
-                Ok(Outcome::TooMuchIsLive(retained)) => {
-                    let numbers = inputs.iter().map(|file| file.record().number);
-                    run.retained.extend(numbers.zip(retained));
-                }
-                // That input is now known to be damaged, so it is not chosen again.
-                Err(StoreError::Unrepaired { .. }) => {}
+        let (mut bytes_left, mut obsolete) = (rewrites_max * file_bytes, Obsolete::default());
+        while bytes_left > 0 && !self.catalog.is_closed() && !self.tombstones.has_failed() {
+            let done = self.plan_round(run, &mut bytes_left).and_then(|jobs| {
+                jobs.map(|jobs| self.rewrite_all(jobs, horizon, &mut obsolete)).transpose()
+            });
+            match done {
+                Ok(Some(())) => {}
+                Ok(None) => break,
                 // Like a compaction, it is tried again. A failed database could not even take deletes.
                 Err(error) if error.is_shortage() => break,
                 Err(error) => return Err(error),
             }
         }
-        if old_files.is_empty() {
+        if obsolete.files.is_empty() {
             return Ok(false);
         }
-        self.save_list_then_delete(old_files)?;
-        self.delete_tombstones(&old_tombstones)?;
+        self.save_list_then_delete(obsolete.files)?;
+        self.delete_tombstones(&obsolete.tombstones)?;
         Ok(true)
     }
 
-    /// Waits for the turn of a piece of work.
-    fn pace(&self, bytes: usize) {
-        let context = self.catalog.context();
-        let is_urgent = self.catalog.is_closed() || context.free_space.is_short();
-        let urgency = if is_urgent { 1.0 } else { self.catalog.debt().urgency() };
-        context.config.scheduler.set_urgency(Class::Collection, urgency);
-        context.config.scheduler.take(Class::Collection, bytes);
+    /// Chooses a rewrite for each thread, while `bytes_left` lasts. Returns `None` if none seemed worth its cost.
+    fn plan_round(
+        &self,
+        run: &mut Run,
+        bytes_left: &mut u64,
+    ) -> Result<Option<Vec<Job>>, StoreError> {
+        let (context, horizon) = (self.catalog.context(), run.horizon);
+        let (config, room_bytes) = (&context.config, context.free_space.room_bytes());
+        let files = self.catalog.files();
+        let eligible = &files[..files.partition_point(|file| file.last() <= horizon)];
+        let damaged = self.catalog.damage().known().files;
+        let size_of = |file: &Arc<BlobFile>| {
+            if damaged.contains(&file.record().number) {
+                FileSize::never_chosen(config)
+            } else {
+                run.size_of(file)
+            }
+        };
+        let mut sizes: Vec<_> = eligible.iter().map(size_of).collect();
+        let backlog_bytes = Policy { files: &sizes, config, room_bytes }.backlog_bytes();
+        self.catalog.debt().set_backlog(backlog_bytes);
+
+        // Each rewrite would count on all the room that is left.
+        let rewrites_max = if room_bytes.is_some() { 1 } else { config.collection_threads };
+        let mut jobs = None;
+        for _ in 0..rewrites_max {
+            let policy = Policy { files: &sizes, config, room_bytes };
+            let Some(rewrite) = (*bytes_left > 0).then(|| run.choose(&policy)).flatten() else {
+                break;
+            };
+            sizes[rewrite.places.clone()].fill(FileSize::never_chosen(config));
+            let jobs = jobs.get_or_insert_with(Vec::new);
+            match self.plan(&files, &rewrite, horizon, run) {
+                Ok(Some(job)) => {
+                    let bytes = job.bytes().max(config.blob_file_bytes_max());
+                    *bytes_left = bytes_left.saturating_sub(bytes);
+                    jobs.push(job);
+                }
+                // That input is now known to be fuller or to be damaged, so it is not chosen again.
+                Ok(None) | Err(StoreError::Unrepaired { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(jobs)
+    }
+
+    /// Finds what a rewrite would have to keep. If that is too much, it only notes this in `run`.
+    fn plan(
+        &self,
+        files: &[Arc<BlobFile>],
+        rewrite: &Rewrite,
+        horizon: Index,
+        run: &mut Run,
+    ) -> Result<Option<Job>, StoreError> {
+        let places = rewrite.places.clone();
+        let with_liveness =
+            |file: &Arc<BlobFile>| Ok((file.clone(), self.liveness(file, horizon)?));
+        let inputs: Result<_, StoreError> =
+            files[places.clone()].iter().map(with_liveness).collect();
+        let job = Job { places, inputs: inputs?, is_merge: run.was_last_a_merge };
+        if job.kept_bytes() <= rewrite.kept_bytes_max {
+            return Ok(Some(job));
+        }
+        let seen = (horizon, self.catalog.buffered_through());
+        for (input, found) in job.inputs {
+            let dropped_bytes = input.record().value_bytes.saturating_sub(found.kept_bytes());
+            let dead_bytes = dropped_bytes + found.kept_dead_bytes();
+            input.correct_dead_bytes(found.estimated_dead_bytes, dead_bytes);
+            let retained = Retained::new(seen, found.kept_bytes(), found.kept_dead);
+            run.retained.insert(input.record().number, retained);
+        }
+        Ok(None)
+    }
+
+    /// Copies the jobs side by side, and replaces the inputs of all that succeed. Returns an error of the others.
+    fn rewrite_all(
+        &self,
+        jobs: Vec<Job>,
+        horizon: Index,
+        obsolete: &mut Obsolete,
+    ) -> Result<(), StoreError> {
+        let copier = Copier::new(self.catalog);
+        let copy = |copied: &mut Vec<_>, job: Job| {
+            copied.push((job.copy(&copier), job));
+            Ok(())
+        };
+        let copied = fold_on_threads(jobs.len(), jobs.into_iter(), Vec::new, copy)?;
+        let mut copied: Vec<_> = copied.into_iter().flatten().collect();
+        // A replacement moves the files that follow it.
+        copied.sort_by_key(|(_, job)| Reverse(job.places.start));
+        let mut result = Ok(());
+        for (output, job) in copied {
+            match output {
+                Ok(output) => {
+                    let kept_bytes = if job.is_merge { 0 } else { job.kept_bytes() };
+                    let cleared_bytes = job.bytes().saturating_sub(kept_bytes);
+                    self.replace(job, output, horizon, obsolete);
+                    self.catalog.debt().pay(cleared_bytes);
+                }
+                // That input is now known to be damaged, so it is not chosen again.
+                Err(StoreError::Unrepaired { .. }) => {}
+                Err(error) if error.is_shortage() && result.is_err() => {}
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    /// Has `output` take the place of the job's inputs in the catalog.
+    fn replace(
+        &self,
+        job: Job,
+        output: Option<BlobRecord>,
+        horizon: Index,
+        obsolete: &mut Obsolete,
+    ) {
+        let kept_bytes = job.kept_bytes();
+        tracing::debug!(files = job.inputs.len(), kept_bytes, "collected garbage from blob files");
+        self.tombstones.note_rewrite(kept_bytes);
+        let files = self.catalog.files();
+        let mut pairs = files[job.places.clone()].iter().zip(&job.inputs);
+        assert!(pairs.all(|(file, (input, _))| Arc::ptr_eq(file, input)), "an input has moved");
+        self.catalog.replace_files(job.places, horizon, || {
+            let dead_bytes = |(file, found): &(Arc<BlobFile>, Liveness)| {
+                found.kept_dead_bytes() + (file.record().dead_bytes - found.estimated_dead_bytes)
+            };
+            let dead_bytes = job.inputs.iter().map(dead_bytes).sum();
+            output.map(|record| BlobRecord { dead_bytes, ..record })
+        });
+        for (file, found) in job.inputs {
+            obsolete.files.push(file);
+            obsolete.tombstones.extend(found.obsolete_tombstones);
+        }
     }
 
     /// A blob file is deleted only once the list on disk no longer names it.
@@ -250,42 +379,6 @@ impl<T: BlobTombstones> Collector<'_, T> {
         if let Some(deleter) = context.deleter.upgrade() {
             deleter.empty_trash();
         }
-    }
-
-    /// Copies the live blobs of `inputs` to a new file, which replaces them in the catalog.
-    fn rewrite(
-        &self,
-        inputs: &[Arc<BlobFile>],
-        rewrite: &Rewrite,
-        horizon: Index,
-    ) -> Result<Outcome, StoreError> {
-        let liveness: Vec<_> =
-            inputs.iter().map(|file| self.liveness(file, horizon)).collect::<Result<_, _>>()?;
-        let kept_bytes: u64 = liveness.iter().map(Liveness::kept_bytes).sum();
-        let kept_dead_bytes: u64 = liveness.iter().map(Liveness::kept_dead_bytes).sum();
-        if kept_bytes > rewrite.kept_bytes_max {
-            for (input, found) in inputs.iter().zip(&liveness) {
-                let dropped_bytes = input.record().value_bytes.saturating_sub(found.kept_bytes());
-                let dead_bytes = dropped_bytes + found.kept_dead_bytes();
-                input.correct_dead_bytes(found.estimated_dead_bytes, dead_bytes);
-            }
-            let seen = (horizon, self.catalog.buffered_through());
-            let retained = |file: Liveness| Retained::new(seen, file.kept_bytes(), file.kept_dead);
-            return Ok(Outcome::TooMuchIsLive(liveness.into_iter().map(retained).collect()));
-        }
-
-        let output = (kept_bytes > 0).then(|| self.copy_kept(inputs, &liveness)).transpose()?;
-        tracing::debug!(files = inputs.len(), kept_bytes, "collected garbage from blob files");
-        self.tombstones.note_rewrite(kept_bytes);
-
-        self.catalog.replace_files(rewrite.places.clone(), horizon, || {
-            let dead_now: u64 = inputs.iter().map(|file| file.record().dead_bytes).sum();
-            let dead_before: u64 = liveness.iter().map(|file| file.estimated_dead_bytes).sum();
-            let dead_bytes = kept_dead_bytes + (dead_now - dead_before);
-            output.map(|record| BlobRecord { dead_bytes, ..record })
-        });
-        let obsolete = liveness.into_iter().flat_map(|file| file.obsolete_tombstones);
-        Ok(Outcome::Done { kept_bytes, obsolete_tombstones: obsolete.collect() })
     }
 
     fn liveness(&self, file: &BlobFile, horizon: Index) -> Result<Liveness, StoreError> {
@@ -311,60 +404,13 @@ impl<T: BlobTombstones> Collector<'_, T> {
         Ok(Liveness { kept, kept_dead, obsolete_tombstones, estimated_dead_bytes })
     }
 
-    /// Writes the new file. If that fails, it leaves nothing of it behind.
-    fn copy_kept(
-        &self,
-        inputs: &[Arc<BlobFile>],
-        liveness: &[Liveness],
-    ) -> Result<BlobRecord, StoreError> {
-        let number = self.catalog.take_number();
-        self.copy_kept_to(number, inputs, liveness)
-            .inspect_err(|_| self.catalog.remove_unlisted(number))
-    }
-
-    fn copy_kept_to(
-        &self,
-        number: u64,
-        inputs: &[Arc<BlobFile>],
-        liveness: &[Liveness],
-    ) -> Result<BlobRecord, StoreError> {
-        let catalog = self.catalog;
-        let pace = |bytes| self.pace(bytes);
-        let disk = &**catalog.context().disk();
-        let mut writer = BlobWriter::create(disk, catalog.path(), number, &pace)?;
-        for (input, Liveness { kept, .. }) in inputs.iter().zip(liveness) {
-            let values = input.open_values();
-            for near in runs(kept) {
-                let span = near[near.len() - 1].end() - u64::from(near[0].offset);
-                writer.note_read((span + GAP_BYTES_MAX) as usize);
-                let blobs = match values.as_deref().map(|values| input.read_run(values, near)) {
-                    Ok(Ok(blobs)) => blobs.collect(),
-                    _ => Repair { catalog }.bytes_to_copy(input, near)?,
-                };
-                for (slot, blob) in near.iter().zip(blobs) {
-                    // A blob without a check has come from the peers, unless it is lost.
-                    if slot.has_check() || catalog.damage().fate(slot.id).is_some() {
-                        writer.copy_as(*slot, &blob)?;
-                    } else {
-                        writer.copy(slot.id, &blob)?;
-                    }
-                }
-            }
-        }
-        let record = writer.finish((inputs[0].first(), inputs[inputs.len() - 1].last()), None)?;
-        for (input, Liveness { kept, .. }) in inputs.iter().zip(liveness) {
-            Repair { catalog }.keep_aside_if_given_up(input, kept)?;
-        }
-        Ok(record)
-    }
-
     fn delete_tombstones(&self, ids: &[ValueId]) -> Result<(), StoreError> {
         for batch in ids.chunks(DELETIONS_PER_WRITE) {
             if self.catalog.is_closed() {
                 break;
             }
             self.tombstones.delete(batch)?;
-            self.pace(DELETIONS_COST_BYTES);
+            Copier::new(self.catalog).pace(DELETIONS_COST_BYTES);
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -163,25 +163,20 @@ impl BlobFile {
     /// the rows, which every write reads. It fails where the file system has no direct reads.
     pub fn read_uncached(&self, wanted: &mut [BlobRead<'_>]) -> Result<(), StoreError> {
         let slots = self.find_all(&*self.files()?.slots, wanted)?;
-        let path = &self.values_path;
-        let file = self.disk.open(path, OpenMode::ReadDirect).at(path)?;
-        let read = |start: u64, len: usize| {
-            let skipped = start as usize % BLOCK;
-            let mut buffer = AlignedBuf::zeroed((skipped + len).next_multiple_of(BLOCK));
-            if file.read_at(start - skipped as u64, &mut buffer)? < skipped + len {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            Ok(Bytes::from_owner(buffer).slice(skipped..skipped + len))
-        };
-        let mut wanted = wanted.iter_mut();
+        let (mut values, mut wanted) = (self.open_uncached()?, wanted.iter_mut());
         for near in runs_within(&slots, UNCACHED_RUN_BYTES_MAX) {
-            let bytes: u64 = near.iter().map(|slot| u64::from(slot.len)).sum();
-            let is_dense = 2 * bytes >= near[near.len() - 1].end() - u64::from(near[0].offset);
-            for (value, wanted) in self.read_run_with(read, near)?.zip(&mut wanted) {
-                *wanted.value = if is_dense { value } else { Bytes::copy_from_slice(&value) };
+            for (value, wanted) in values.read_run(near)?.zip(&mut wanted) {
+                *wanted.value = Bytes::copy_from_slice(value);
             }
         }
         Ok(())
+    }
+
+    /// Opens the `.values` file for large reads that bypass the page cache.
+    pub fn open_uncached(&self) -> Result<UncachedValues<'_>, StoreError> {
+        let path = &self.values_path;
+        let values = self.disk.open(path, OpenMode::ReadDirect).at(path)?;
+        Ok(UncachedValues { file: self, values, buffer: AlignedBuf::zeroed(0) })
     }
 
     fn find_all(&self, slots: &dyn File, wanted: &[BlobRead<'_>]) -> Result<Vec<Slot>, StoreError> {
@@ -203,24 +198,29 @@ impl BlobFile {
         file: &dyn File,
         near: &[Slot],
     ) -> Result<impl Iterator<Item = Bytes>, StoreError> {
-        let read = |start, len| {
-            let mut piece = vec![0; len];
-            read_exact(file, start, &mut piece).map(|()| piece.into())
-        };
-        self.read_run_with(read, near)
+        let (start, len) = self.span_of(near)?;
+        let mut piece = vec![0; len];
+        read_exact(file, start, &mut piece).at(&self.values_path)?;
+        let (places, piece) = (self.verified(&piece, near)?, Bytes::from(piece));
+        Ok(places.map(move |place| piece.slice(place)))
     }
 
-    fn read_run_with(
-        &self,
-        read: impl FnOnce(u64, usize) -> io::Result<Bytes>,
-        near: &[Slot],
-    ) -> Result<impl Iterator<Item = Bytes>, StoreError> {
-        if !self.reaches(&near[near.len() - 1]) {
+    /// Where a run begins, and its length.
+    fn span_of(&self, near: &[Slot]) -> Result<(u64, usize), StoreError> {
+        let (start, last) = (u64::from(near[0].offset), &near[near.len() - 1]);
+        if !self.reaches(last) {
             return Err(StoreError::damaged(&self.slots_path, "a slot lies beyond the values"));
         }
+        Ok((start, (last.end() - start) as usize))
+    }
+
+    /// Where each blob of a run is in the `piece` that the run spans, if all match their slots.
+    fn verified<'s>(
+        &self,
+        piece: &[u8],
+        near: &'s [Slot],
+    ) -> Result<impl Iterator<Item = Range<usize>> + use<'s>, StoreError> {
         let start = u64::from(near[0].offset);
-        let piece =
-            read(start, (near[near.len() - 1].end() - start) as usize).at(&self.values_path)?;
         let place = move |slot: &Slot| {
             (u64::from(slot.offset) - start) as usize..(slot.end() - start) as usize
         };
@@ -232,7 +232,7 @@ impl BlobFile {
             let detail = format!("the value at {} fails its checksum", slot.offset);
             return Err(StoreError::damaged(&self.values_path, detail));
         }
-        Ok(near.iter().map(move |slot| piece.slice(place(slot))))
+        Ok(near.iter().map(place))
     }
 
     /// Finds a slot by interpolation search, unless it is in the `window` that the last search read.
@@ -332,6 +332,31 @@ impl BlobFile {
     /// A damaged file may have a bad sector, so it loses the extension that gets it recycled.
     pub fn retire(&self, trash: PathBuf, is_damaged: bool) {
         self.trash.get_or_init(|| (trash, if is_damaged { "damaged" } else { VALUES }));
+    }
+}
+
+/// A `.values` file that is read past the page cache, into one buffer.
+pub(super) struct UncachedValues<'a> {
+    file: &'a BlobFile,
+    values: Arc<dyn File>,
+    buffer: AlignedBuf,
+}
+
+impl UncachedValues<'_> {
+    /// See [`BlobFile::read_run`].
+    pub fn read_run(&mut self, near: &[Slot]) -> Result<impl Iterator<Item = &[u8]>, StoreError> {
+        let ((start, len), path) = (self.file.span_of(near)?, &self.file.values_path);
+        let skipped = start as usize % BLOCK;
+        let blocks_len = (skipped + len).next_multiple_of(BLOCK);
+        if self.buffer.len() < blocks_len {
+            self.buffer = AlignedBuf::zeroed(blocks_len + blocks_len / 8);
+        }
+        let read = self.values.read_at(start - skipped as u64, &mut self.buffer[..blocks_len]);
+        if read.at(path)? < skipped + len {
+            return Err(io::Error::from(io::ErrorKind::UnexpectedEof)).at(path);
+        }
+        let piece = &self.buffer[skipped..][..len];
+        Ok(self.file.verified(piece, near)?.map(|place| &piece[place]))
     }
 }
 

@@ -37,6 +37,7 @@ mod collect;
 pub(crate) mod computed;
 mod context;
 mod convert;
+mod copy;
 mod damage;
 mod debt;
 mod donor;

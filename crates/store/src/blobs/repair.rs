@@ -347,7 +347,7 @@ impl Repair<'_> {
     }
 }
 
-/// For the collector's thread only, since these forget missing values. If a reader did that while a
+/// For the collector only, one thread at a time, since these forget missing values. If a reader did that while a
 /// rewrite was carrying the value over, nothing would record that the new file lacks it.
 impl Repair<'_> {
     /// Looks again for each missing value, and forgets those that are garbage or can be had. Returns

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crc_fast::Digest;
-use tidemark_disk::{Disk, File, OpenMode};
+use tidemark_disk::{AlignedBuf, Disk, File, OpenMode};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -28,9 +28,8 @@ pub(super) struct BlobWriter<'a> {
     values: Option<Output<'a>>,
     slots: Output<'a>,
     value_bytes: u64,
-    /// How much the caller has read since it last paused.
-    read_bytes: usize,
     writes_slots_early: bool,
+    is_uncached: bool,
 }
 
 impl<'a> BlobWriter<'a> {
@@ -47,8 +46,8 @@ impl<'a> BlobWriter<'a> {
             values: None,
             slots,
             value_bytes: 0,
-            read_bytes: 0,
             writes_slots_early: false,
+            is_uncached: false,
         })
     }
 
@@ -57,24 +56,22 @@ impl<'a> BlobWriter<'a> {
         self.writes_slots_early = true;
     }
 
-    pub fn value_bytes(&self) -> u64 {
-        self.value_bytes
+    /// Has the values written past the page cache. Old ones would only push out the rows, which every write reads.
+    pub fn bypass_cache(&mut self) {
+        self.is_uncached = true;
     }
 
-    /// Paces the reading of what is to be copied, as if it were written.
-    pub fn note_read(&mut self, bytes: usize) {
-        self.read_bytes += bytes;
-        if self.read_bytes >= PIECE_BYTES {
-            (self.slots.pace)(std::mem::take(&mut self.read_bytes));
-        }
+    pub fn value_bytes(&self) -> u64 {
+        self.value_bytes
     }
 
     /// Adds a blob that is in the `.values` file already, because that is a segment of the log.
     pub fn add_slot(&mut self, slot: Slot) -> Result<(), StoreError> {
         tidemark_task::give_way_sometimes();
         self.value_bytes += u64::from(slot.len);
-        slot.encode(&mut self.slots.buffer);
-        self.slots.write_pieces()
+        let mut bytes = [0; SLOT_BYTES];
+        slot.encode(&mut &mut bytes[..]);
+        self.slots.append(&bytes)
     }
 
     /// Appends a blob to the `.values` file, and adds its slot.
@@ -93,15 +90,18 @@ impl<'a> BlobWriter<'a> {
             values
         } else {
             let path = self.slots.path.with_extension(VALUES);
-            self.values.insert(Output::create(self.disk, path, self.slots.pace)?)
+            let mut values = Output::create(self.disk, path, self.slots.pace)?;
+            if self.is_uncached {
+                values.direct = self.disk.open(&values.path, OpenMode::WriteDirect).ok();
+            }
+            self.values.insert(values)
         };
-        let offset = values.written + values.buffer.len() as u64;
+        let offset = values.written + values.filled as u64;
         slot.offset = offset.try_into().expect("a blob file is far below 4 GiB");
-        values.buffer.extend_from_slice(value);
-        values.write_pieces()?;
+        values.append(value)?;
         let are_earlier_values_written = values.written >= offset;
-        if self.writes_slots_early && are_earlier_values_written && !self.slots.buffer.is_empty() {
-            self.slots.write(self.slots.buffer.len())?;
+        if self.writes_slots_early && are_earlier_values_written && self.slots.filled > 0 {
+            self.slots.write()?;
         }
         self.add_slot(slot)
     }
@@ -132,7 +132,11 @@ impl<'a> BlobWriter<'a> {
 struct Output<'a> {
     path: PathBuf,
     file: Arc<dyn File>,
-    buffer: Vec<u8>,
+    /// The same file, if whole pieces are to bypass the page cache.
+    direct: Option<Arc<dyn File>>,
+    /// The next piece, and how much of it has been filled.
+    piece: AlignedBuf,
+    filled: usize,
     written: u64,
     digest: Digest,
     pace: Pace<'a>,
@@ -148,29 +152,37 @@ impl<'a> Output<'a> {
             Ok(_) => return Err(StoreError::io(&path, &io::ErrorKind::AlreadyExists.into())),
         }
         let file = disk.open(&path, OpenMode::Create).at(&path)?;
-        Ok(Self { path, file, buffer: Vec::new(), written: 0, digest: digest(), pace })
+        let piece = AlignedBuf::zeroed(PIECE_BYTES);
+        Ok(Self { path, file, direct: None, piece, filled: 0, written: 0, digest: digest(), pace })
     }
 
-    fn write_pieces(&mut self) -> Result<(), StoreError> {
-        while self.buffer.len() >= PIECE_BYTES {
-            let offset = self.written;
-            self.write(PIECE_BYTES)?;
-            self.file.start_writeback(offset);
-            (self.pace)(PIECE_BYTES);
+    fn append(&mut self, mut bytes: &[u8]) -> Result<(), StoreError> {
+        while !bytes.is_empty() {
+            let part;
+            (part, bytes) = bytes.split_at(bytes.len().min(PIECE_BYTES - self.filled));
+            self.piece[self.filled..][..part.len()].copy_from_slice(part);
+            self.filled += part.len();
+            if self.filled == PIECE_BYTES {
+                let offset = self.written;
+                self.write()?;
+                self.file.start_writeback(offset);
+                (self.pace)(PIECE_BYTES);
+            }
         }
         Ok(())
     }
 
-    fn write(&mut self, len: usize) -> Result<(), StoreError> {
-        self.file.write_at(self.written, &self.buffer[..len]).at(&self.path)?;
-        self.digest.update(&self.buffer[..len]);
-        self.buffer.drain(..len);
-        self.written += len as u64;
+    fn write(&mut self) -> Result<(), StoreError> {
+        let bytes = &self.piece[..std::mem::take(&mut self.filled)];
+        let file = self.direct.as_ref().filter(|_| bytes.len() == PIECE_BYTES);
+        file.unwrap_or(&self.file).write_at(self.written, bytes).at(&self.path)?;
+        self.digest.update(bytes);
+        self.written += bytes.len() as u64;
         Ok(())
     }
 
     fn finish(mut self) -> Result<FileSum, StoreError> {
-        self.write(self.buffer.len())?;
+        self.write()?;
         self.file.sync_all().at(&self.path)?;
         Ok(FileSum { size: self.written, crc: self.digest.finalize() as u32 })
     }

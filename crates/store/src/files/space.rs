@@ -28,6 +28,10 @@ impl FreeSpace {
         self.is_short.store(is_short, Relaxed);
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.free_bytes.load(Relaxed)
+    }
+
     pub fn fits(&self, bytes: u64) -> bool {
         bytes.saturating_add(SLACK_BYTES) <= self.free_bytes.load(Relaxed)
     }

@@ -29,7 +29,7 @@ pub(crate) fn warm(rocks: &Rocks, config: &StoreConfig, is_wanted: &dyn Fn() -> 
     for table in tables {
         let path = rocks.path().join(table.name.trim_start_matches('/'));
         let _ = read_end(&path, table.size as u64, &mut piece, |len| {
-            config.scheduler.take(Class::Collection, len);
+            config.scheduler.take(Class::Tables, len);
             bytes += len as u64;
             bytes < config.warm_bytes_max() && is_wanted()
         });

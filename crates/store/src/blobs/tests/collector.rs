@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use tidemark_disk::{Disk, FaultDisk};
+use tidemark_disk::{Disk, FaultDisk, OpenMode};
 use tidemark_kv::testing::{Serial, put};
 use tidemark_kv::{MemoryState, ValueId, View};
 use tidemark_log::{Entry, Index};
@@ -494,4 +494,47 @@ fn the_garbage_of_a_batch_counts_although_its_blobs_are_flushed_before_its_tombs
     node.snapshot();
     node.collect(|_| {});
     assert_eq!(node.sizes(), [0_u64; 0]);
+}
+
+/// Eight small files with as much garbage as [`half_empty`], of which no two would fit into one. Four go in a round.
+fn half_empty_for_four_threads(seed: u64) -> Node {
+    let config = StoreConfig { collection_threads: 4, file_bytes_max: 16 << 10, ..config() };
+    let node = Node::new(seed, config);
+    node.put(0..128, 1024);
+    // All of the third file goes, so that the later ones move.
+    node.put((0..128).filter(|key| key % 16 >= 9 || key / 16 == 2), 1);
+    node.snapshot();
+    node
+}
+
+#[test]
+fn a_round_of_several_rewrites_loses_nothing_beside_writes_or_at_any_crash() {
+    for seed in 0..3 {
+        let (node, mut steps) = (half_empty_for_four_threads(seed), Vec::new());
+        node.disk.record_forks(true);
+        node.is_crashing.set(true);
+        node.collect(|step| {
+            assert_eq!(verify_blobs(&node.blobs, &node.rows()), Ok(()), "at {step:?}");
+            steps.push(step);
+            if steps.len() % 3 == 0 && steps.len() < 10 {
+                node.put_random(2, 0..128, 300);
+                node.snapshot();
+            }
+        });
+        node.snapshot();
+        assert_eq!(steps[..8], [[Step::Scanned; 4], [Step::Copied; 4]].concat());
+        assert!(node.bytes() <= 63 * 1024 * 4 / 3 + 2000, "{:?}", node.sizes());
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_copied_holds_up_no_other_of_its_round() {
+    let node = half_empty_for_four_threads(1);
+    let bad = node.blobs.catalog().files()[1].clone();
+    node.disk.open(bad.values_path(), OpenMode::Write).unwrap().write_at(5, &[0; 16]).unwrap();
+    let mut steps = Vec::new();
+    node.collect(|step| steps.push(step));
+    assert_eq!(steps[..7], [&[Step::Scanned; 4][..], &[Step::Copied; 3]].concat());
+    assert!(node.blobs.catalog().damage().is_damaged(bad.record().number));
+    assert!(node.blobs.has_file(bad.values_path().to_str().unwrap()), "it may be the last copy");
 }

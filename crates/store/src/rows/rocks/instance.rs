@@ -143,6 +143,12 @@ impl Rocks {
         self.is_split_due.load(Ordering::Relaxed)
     }
 
+    /// Whether its next step would count a bucket again, for which nothing waits.
+    pub fn is_only_recount_due(&self) -> bool {
+        let counts = self.layers.lock().counts.clone();
+        counts.is_none_or(|counts| counts.next_to_split().is_none())
+    }
+
     /// Has [`Self::split_buckets`] count every bucket again, unless it is doing so.
     pub fn request_recount(&self) {
         self.recount_from.lock().get_or_insert_default();
