@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rust_rocksdb::{Cache, DB};
-use tidemark_disk::RealDisk;
+use tidemark_disk::{Disk, RealDisk};
 use tidemark_formats::ClusterVersion;
 use tidemark_kv::{COMPACTED_KEY, Membership, Progress, Row, Table, ValueId, compacted_in};
 use tidemark_log::Index;
@@ -112,7 +112,9 @@ impl DatabaseFactory {
         let (history, space) = (self.context.config.history, self.context.free_space.clone());
         rocks.keep_counts(applied, move || !history.is_zero() && !space.is_short());
         let list = BlobList::load(disk, path, applied)?;
-        settle_pruning(disk, path, || check_rows_have_values(&rocks.db(), &list, path))?;
+        settle_pruning(disk, path, || {
+            check_rows_have_values(&rocks.db(), &list, (self.context.disk(), path))
+        })?;
         let blobs =
             Arc::new(BlobStore::open_checked(path, list, incomplete, self.context.clone())?);
         opened_blobs.get_or_init(|| blobs.clone());
@@ -154,7 +156,7 @@ impl DatabaseFactory {
     pub fn orphans_of(&self, path: &Path) -> Result<Vec<ValueId>, StoreError> {
         let db = open_rows(path, &self.context.config, &self.cache)?;
         let list = BlobList::load(&RealDisk, path, snapshot_progress(&db, path)?.position.index)?;
-        find_orphans(&&db, &list, path)
+        find_orphans(&&db, &list, (self.context.disk(), path))
     }
 
     /// Notes in the rows in `path`, which nobody has open, that entries up to `index` have replaced
@@ -580,20 +582,33 @@ impl BlobTombstones for Rocks {
 /// their full size, but their contents have not been verified.
 pub(crate) struct ReadOnlyDatabase<'a> {
     db: DB,
+    disk: Arc<dyn Disk>,
     path: &'a Path,
     blob_list: BlobList,
     pub progress: Progress,
 }
 
 impl<'a> ReadOnlyDatabase<'a> {
-    pub fn open(path: &'a Path, config: &StoreConfig, cache: &Cache) -> Result<Self, StoreError> {
+    pub fn open(
+        (disk, path): (Arc<dyn Disk>, &'a Path),
+        config: &StoreConfig,
+        cache: &Cache,
+    ) -> Result<Self, StoreError> {
         let db = open_rows(path, config, cache)?;
         let progress = snapshot_progress(&db, path)?;
         let blob_list = BlobList::load(&RealDisk, path, progress.position.index)?;
-        if let Some((_, error)) = blob_list.incomplete_files(&RealDisk, path)?.pop() {
+        if let Some((_, error)) = blob_list.incomplete_files(&*disk, path)?.pop() {
             return Err(error);
         }
-        Ok(Self { db, path, blob_list, progress })
+        Ok(Self { db, disk, path, blob_list, progress })
+    }
+
+    /// Fails unless it has applied what its listing has `announced`.
+    pub fn check_progress(&self, announced: Progress) -> Result<(), StoreError> {
+        if self.progress != announced {
+            return Err(StoreError::damaged(self.path, "it is not at the position announced"));
+        }
+        Ok(())
     }
 
     /// Its blob files and tables, which never change.
@@ -603,13 +618,13 @@ impl<'a> ReadOnlyDatabase<'a> {
 
     /// Fails unless the blob files have a slot for the value of every row. It reads all rows and slots.
     pub fn check_rows_have_values(&self) -> Result<(), StoreError> {
-        let Self { db, blob_list, path, .. } = self;
+        let (Self { db, blob_list, .. }, place) = (self, (&self.disk, self.path));
         let replaced = |first, last| scan::replaced_blobs(db, first, last);
-        if files_add_up_to(|empty| scan::tally_rows(db, empty), &replaced, blob_list, path)? {
+        if files_add_up_to(|empty| scan::tally_rows(db, empty), &replaced, blob_list, place)? {
             return Ok(());
         }
         // Only the slow way tells a row without a value from a value without a row, which does no harm.
-        check_rows_have_values(&db, blob_list, path)
+        check_rows_have_values(&db, blob_list, place)
     }
 
     /// All the files that it consists of.

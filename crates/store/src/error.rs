@@ -31,7 +31,7 @@ pub enum StoreError {
     /// Every member lacks an intact copy of one value. The rest of the state is sound.
     #[error("no member has an intact copy of a value of revision {revision}")]
     ValueLost { revision: u64 },
-    /// A fetch cannot go on with its donor. What has arrived is kept for the next try.
+    /// A fetch or a replay cannot go on with its donor, its objects or its entries. What has arrived is kept for the next try.
     #[error("{detail}")]
     Donor { detail: String },
     /// The rest of a fetch would fill the disk. What has arrived is kept for the next try.
@@ -117,6 +117,9 @@ impl StoreError {
         use io::ErrorKind::{NotADirectory, NotFound, QuotaExceeded, StorageFull, UnexpectedEof};
         let (path, detail) = (path.to_owned(), error.to_string());
         match error.kind() {
+            _ if matches!(error.get_ref(), Some(inner) if inner.is::<ObjectFailure>()) => {
+                Self::Donor { detail }
+            }
             NotFound | NotADirectory | UnexpectedEof => Self::Damaged { path, detail },
             StorageFull | QuotaExceeded => Self::Full { path, detail },
             _ if tidemark_task::is_refusal(error) => Self::NoThread { detail },
@@ -166,6 +169,17 @@ impl StoreError {
             }
             _ => Self::Io { path, detail },
         }
+    }
+}
+
+/// An object could not be read or stored. That says nothing of this machine's disk.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct ObjectFailure(pub String);
+
+impl From<ObjectFailure> for io::Error {
+    fn from(failure: ObjectFailure) -> Self {
+        Self::other(failure)
     }
 }
 

@@ -26,7 +26,7 @@
 //! | `rows` | The rows: the memtable, their encoding in RocksDB, its options and the repair of its MANIFEST |
 //! | `blobs` | Blob buffers, blob files, their garbage collection and their repair |
 //! | `format`, `migration` | The version check; reading what earlier versions wrote |
-//! | `files` | The directory's layout, durable writes, checksums, slow deletion and free disk space |
+//! | `files` | The directory's layout, durable writes, checksums, slow deletion, free disk space, and files that are kept as objects |
 //! | `slot` | Where a blob is in its file, and the hash that identifies it |
 //! | `varint`, `parallel`, `config`, `error` | Building blocks |
 
@@ -61,7 +61,8 @@ pub use database::reconciliation::RECONCILED_VERSION;
 pub use database::stats::StoreStats;
 pub use database::view::StoreView;
 pub use error::StoreError;
-pub use files::checksum::{CheckedFile, FileInfo, PIECE_BYTES};
+pub use files::checksum::{FileInfo, PIECE_BYTES};
+pub use files::objects::{ObjectId, Objects, Sink};
 pub use format::{FormatFileStatus, check_state_format, cluster_version_in};
 pub use repair::compare::{Compared, FIRST_ROW};
 pub use repair::loss::{KeySpan, LostValue};
@@ -70,8 +71,8 @@ pub use repair::readable::{
 };
 pub use repair::scrub::{Scrub, damage_in_state};
 pub use rows::block_cache::BlockCache;
-pub use store::Store;
+pub use store::{Run, Store};
 pub use transfer::{
-    Backup, Changes, Donors, FetchPlan, Incoming, IncomingFile, Listing, REQUESTS_MAX, RowReply,
-    RowRequest, StagedCheckpoint, StateReply, StateRequest, Summary, copy_raw_files,
+    Backup, Changes, Donors, FetchPlan, Listing, REQUESTS_MAX, RowReply, RowRequest,
+    StagedCheckpoint, StateReply, StateRequest, StoredBackup, Summary, copy_raw_files,
 };

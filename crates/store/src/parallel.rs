@@ -54,6 +54,17 @@ pub(crate) fn in_order<J: Sync, T: Send>(
     with_helpers(count.min(jobs.len()), take_jobs, take_results).1
 }
 
+/// Runs `work` on all of a few jobs at once.
+pub(crate) fn map<J: Sync, T: Send>(jobs: &[J], work: impl Fn(&J) -> T + Sync) -> Vec<T> {
+    let mut results = Vec::new();
+    let take = |_: &J, result| {
+        results.push(result);
+        Ok(())
+    };
+    in_order((jobs.len(), jobs), |job| Ok(work(job)), take).expect("neither step fails");
+    results
+}
+
 /// Runs `work` on each job, with a `start` value for each thread, and returns those values.
 pub(crate) fn fold_in_parallel<J: Sync, T: Send>(
     jobs: &[J],

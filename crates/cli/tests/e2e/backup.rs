@@ -372,7 +372,7 @@ async fn an_interrupted_restore_serves_nothing_and_carries_on_when_it_is_run_aga
     run(&mut command("mkfifo", file.to_str().unwrap()), "").await.unwrap();
 
     let mut new = Cluster::plan(3, "127.0.0.1", "");
-    let incoming = new.nodes[0].data_dir.join("state/incoming/LISTING");
+    let incoming = new.nodes[0].data_dir.join("state/incoming");
     let mut restore = command(TIDEMARK, &new.nodes[0].restore_arguments(&backup)).spawn().unwrap();
     tokio::select! {
         ended = restore.wait() => panic!("the restore did not hang: {ended:?}"),

@@ -53,6 +53,8 @@ macro_rules! store {
             InstallOlderState,
             /// A mend takes rows from a member that has applied more.
             MendFromLaterState,
+            /// A replay applies entries that do not lead to their run's running hash.
+            ReplayOtherHistory,
             /// A rescue skips a bad block, and does not name the keys that it may have held.
             RescueHidesGap,
             /// A backup takes a value from its base although the hashes differ.

@@ -45,11 +45,16 @@ impl Candidate<'_> {
         stat.is_ok_and(|stat| stat.len >= self.file.record().values.size)
     }
 
-    /// The ids of the values that it has beyond the `live` ones, unless it lacks one of those.
-    pub fn surplus_over(&self, live: &[Slot]) -> Option<Vec<ValueId>> {
+    /// The slots of the entries for which it may serve, unless they are damaged or its values are cut short.
+    pub fn slots(&self) -> Option<Vec<Slot>> {
         let mut own = self.file.slots().ok().filter(|_| self.has_full_size())?;
         own.retain(|slot| slot.id.index <= self.last);
-        surplus(own, live, self.is_of_this_history)
+        Some(own)
+    }
+
+    /// The ids among its [`own`](Self::slots) values beyond the `live` ones, unless it lacks one of those.
+    pub fn surplus_over(&self, own: Option<Vec<Slot>>, live: &[Slot]) -> Option<Vec<ValueId>> {
+        surplus(own?, live, self.is_of_this_history)
     }
 }
 

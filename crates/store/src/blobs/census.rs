@@ -10,7 +10,7 @@ use std::cell::RefCell;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidemark_disk::RealDisk;
+use tidemark_disk::Disk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
@@ -23,6 +23,9 @@ use crate::slot::{NO_CHECK, Slot};
 
 /// One further pass compares files that the rows refer to about this often.
 const REFERENCES_PER_PASS: u64 = if cfg!(test) { 64 } else { 4 << 20 };
+
+/// The directory of a database, and the disk on which its blob files can be read.
+type Place<'a> = (&'a Arc<dyn Disk>, &'a Path);
 
 /// A blob's id and length.
 pub(crate) type Reference = (ValueId, u32);
@@ -75,11 +78,11 @@ pub(crate) fn files_add_up_to(
     tally_rows: impl FnOnce(&Tally) -> Result<Tally, StoreError>,
     replaced: Replaced<'_>,
     list: &BlobList,
-    path: &Path,
+    (disk, path): Place<'_>,
 ) -> Result<bool, StoreError> {
     let rows = tally_rows(&Tally::new(list.records.iter().map(|record| record.last)))?;
     let compare = |all_agree: &mut bool, record: &BlobRecord| {
-        let file = BlobFile::new(Arc::new(RealDisk), path, *record);
+        let file = BlobFile::new(disk.clone(), path, *record);
         let held = Sum::of(unreplaced_slots(&file, record.last, replaced)?);
         *all_agree &= held.has_ids_of(rows.sums()[rows.place_of(record.last)]);
         Ok(())
@@ -88,14 +91,14 @@ pub(crate) fn files_add_up_to(
     Ok(!agreements.contains(&false) && rows.sums()[list.records.len()].count == 0)
 }
 
-/// Fails unless the blob files of `list`, which are in `path`, have a slot for the blob of each row. It
+/// Fails unless the blob files of `list` have a slot for the blob of each row. It
 /// reads no value.
 pub(crate) fn check_rows_have_values(
     rows: &dyn Rows,
     list: &BlobList,
-    path: &Path,
+    place: Place<'_>,
 ) -> Result<(), StoreError> {
-    compare_with_slots(rows, list, path, &Err).map(drop)
+    compare_with_slots(rows, list, place, &Err).map(drop)
 }
 
 /// Returns the blobs that have neither a row nor a tombstone, and fails if a row has no slot. It passes
@@ -103,22 +106,22 @@ pub(crate) fn check_rows_have_values(
 pub(crate) fn find_orphans(
     rows: &dyn Rows,
     list: &BlobList,
-    path: &Path,
+    place: Place<'_>,
 ) -> Result<Vec<ValueId>, StoreError> {
-    compare_with_slots(rows, list, path, &|error| error.into_fault().map(drop))
+    compare_with_slots(rows, list, place, &|error| error.into_fault().map(drop))
 }
 
 /// Returns the orphans. A file whose slots cannot be read is passed over if `on_bad_slots` allows it.
 fn compare_with_slots(
     rows: &dyn Rows,
     list: &BlobList,
-    path: &Path,
+    (disk, path): Place<'_>,
     on_bad_slots: &dyn Fn(StoreError) -> Result<(), StoreError>,
 ) -> Result<Vec<ValueId>, StoreError> {
     let ends: Vec<_> = list.records.iter().map(|record| record.last).collect();
     let (passed_over, mut orphans) = (RefCell::new(Vec::new()), Vec::new());
     let mut held = |place: usize| {
-        let file = BlobFile::new(Arc::new(RealDisk), path, list.records[place]);
+        let file = BlobFile::new(disk.clone(), path, list.records[place]);
         let slots = file.slots().or_else(|error| {
             passed_over.borrow_mut().push(file.ids());
             on_bad_slots(error).map(|()| Vec::new())

@@ -31,10 +31,10 @@ pub(crate) struct BlobContext {
 
 impl BlobContext {
     /// The context for reading the database in `path`, which no store has open.
-    pub fn of_stopped(path: &Path) -> Self {
+    pub fn of_stopped(disk: Arc<dyn Disk>, path: &Path) -> Self {
         Self {
             config: StoreConfig::default(),
-            directory: StateDirectory::new(path),
+            directory: StateDirectory::on(disk, path),
             free_space: Arc::default(),
             deleter: Weak::new(),
             log: OnceLock::new(),

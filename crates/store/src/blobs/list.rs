@@ -150,14 +150,6 @@ impl BlobList {
         self.through
     }
 
-    /// Whether the replaced values add over a sixteenth to the live ones. Files that have yet to be converted from an
-    /// earlier version give no single values, so with any of those it is false.
-    pub fn has_much_garbage(&self) -> bool {
-        let live_bytes: u64 = self.records.iter().map(BlobRecord::live_bytes).sum();
-        let dead_bytes: u64 = self.records.iter().map(|it| it.dead_bytes).sum();
-        dead_bytes > live_bytes / 16 && self.records.iter().all(BlobRecord::is_converted)
-    }
-
     /// The numbers of the blob files of which a part is missing or short, each with what is wrong.
     pub fn incomplete_files(
         &self,

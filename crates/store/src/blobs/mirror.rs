@@ -46,7 +46,7 @@ use super::survey::{KnownRows, Survey};
 use super::writer::BlobWriter;
 use crate::error::{At, StoreError};
 use crate::files::durable;
-use crate::parallel::fold_on_threads;
+use crate::parallel::{THREADS_MAX, fold_on_threads, map};
 use crate::slot::{SLOT_BYTES, Slot};
 
 const REPLACED: &str = "replaced";
@@ -64,6 +64,8 @@ pub(crate) struct Mirror {
     /// How many of its files the list on disk lacks. Whoever adds a file holds this lock.
     unlisted_files: Mutex<usize>,
     written: Option<WrittenFiles>,
+    /// Whether its files, and the held ones, take longer to read than the donors take to answer.
+    is_remote: bool,
 }
 
 impl Mirror {
@@ -72,12 +74,13 @@ impl Mirror {
         path: &Path,
         context: &Arc<BlobContext>,
         written: Option<WrittenFiles>,
+        is_remote: bool,
     ) -> Result<Self, StoreError> {
         let disk = &**context.disk();
         disk.create_dir_all(path).at(path)?;
         let list = adopt_unlisted(path, BlobList::read(disk, path).unwrap_or_default(), context)?;
         let blobs = BlobStore::open_listed(path, list, context.clone())?;
-        Ok(Self { blobs, unlisted_files: 0.into(), written })
+        Ok(Self { blobs, unlisted_files: 0.into(), written, is_remote })
     }
 
     /// The directories in which the mirror in `path` has blob files.
@@ -123,6 +126,51 @@ impl Mirror {
         Ok(fold_on_threads(files_at_once, std::iter::from_fn(next_file), || 0, fetch)?.iter().sum())
     }
 
+    /// Writes again, and merges, those files of a backup's `base` that are mostly garbage by the donor's entry `last`.
+    ///
+    /// Each day's files keep a few bookings among many values that the next day replaces. If each backup linked them
+    /// all, it would grow by a day's writes every day. This may take an hour, so it is done before the checkpoint.
+    pub fn thin_out(
+        &self,
+        source: &impl ValueSource,
+        base: &BlobStore,
+        (last, files_at_once): (Index, usize),
+    ) -> Result<(), StoreError> {
+        let mut lister = Lister::new(source, &(Index(1)..=last));
+        let mut live_if_sparse = |it: Candidate<'_>| {
+            if std::ptr::eq(it.catalog, self.catalog()) {
+                return Ok(None);
+            }
+            lister.skip_through(it.file.first() - 1);
+            let live = lister.take_file(it.last, u64::MAX)?.unwrap_or_default();
+            Ok((2 * bytes_of(&live) < it.file.record().value_bytes).then_some(live))
+        };
+        let (mut candidates, mut merged) =
+            (candidates(self.catalog(), Some(base), last).into_iter(), Vec::new());
+        let next_file = || {
+            for candidate in candidates.by_ref() {
+                let full = match live_if_sparse(candidate) {
+                    Err(error) => return Some(Err(error)),
+                    Ok(Some(live))
+                        if bytes_of(&merged) + bytes_of(&live) <= self.file_bytes_max() =>
+                    {
+                        merged.extend(live);
+                        continue;
+                    }
+                    Ok(live) => std::mem::replace(&mut merged, live.unwrap_or_default()),
+                };
+                if !full.is_empty() {
+                    return Some(Ok(full));
+                }
+            }
+            (!merged.is_empty()).then(|| Ok(std::mem::take(&mut merged)))
+        };
+        let write = |(): &mut (), slots: Result<Vec<Slot>, StoreError>| {
+            self.fetch_file(source, &slots?, Some(base)).map(drop)
+        };
+        fold_on_threads(files_at_once, std::iter::from_fn(next_file), || (), write).map(drop)
+    }
+
     /// Looks for the files, here and in `held`, that may serve for the rows at `index`.
     pub fn survey<'a>(&'a self, held: Option<&'a BlobStore>, index: Index) -> Survey<'a> {
         Survey { index, candidates: candidates(self.catalog(), held, index), rows: None }
@@ -146,13 +194,20 @@ impl Mirror {
         let mut lister = Lister::new(source, &(Index(1)..=index));
         lister.list_ahead();
         lister.leave_out(rows.as_ref().map(KnownRows::settled_entries).unwrap_or_default());
+        let vouched = |it: &Candidate<'_>| rows.as_ref().and_then(|rows| rows.vouched_bytes(it));
+        let candidates: Vec<_> = candidates.iter().map(|it| (it, vouched(it))).collect();
+        // The donor collects nothing meanwhile, so no read of slots waits for the one before.
+        let own_slots = |(it, vouched): &(&Candidate<'_>, Option<u64>)| {
+            vouched.is_none().then(|| it.slots())?
+        };
+        let mut candidates =
+            candidates.chunks(THREADS_MAX).flat_map(|some| some.iter().zip(map(some, own_slots)));
         let mut assembly = Assembly::new(target, index, rows);
-        let mut candidates = candidates.into_iter();
         let mut unfit_bytes = 0;
         let mut replaced: Option<(RangeInclusive<ValueId>, [PathBuf; 2])> = None;
         loop {
             let candidate = candidates.next();
-            let gap_end = candidate.as_ref().map_or(index, |it| it.file.first() - 1);
+            let gap_end = candidate.as_ref().map_or(index, |((it, _), _)| it.file.first() - 1);
             while let Some(slots) = lister.take_file(gap_end, self.file_bytes_max())? {
                 let bytes = bytes_of(&slots) + (slots.len() * SLOT_BYTES) as u64;
                 if unfit_bytes > 0 || !fits(bytes) {
@@ -162,7 +217,7 @@ impl Mirror {
                 let file = self.fetch_file(source, &slots, held)?.ok_or_else(outdated)?;
                 let (last, catalog) = (file.last(), self.catalog());
                 let fetched = Candidate { file, last, catalog, is_of_this_history: true };
-                fetched.surplus_over(&slots).ok_or_else(outdated)?;
+                fetched.surplus_over(fetched.slots(), &slots).ok_or_else(outdated)?;
                 assembly.link(&fetched, &slots)?;
             }
             if let Some((ids, links)) = replaced.take()
@@ -176,19 +231,19 @@ impl Mirror {
                 links.iter().try_for_each(|link| directory.throw_away(link))?;
             }
 
-            let Some(candidate) = candidate else { break };
-            if assembly.link_if_vouched_for(&candidate)? {
+            let Some((&(candidate, vouched_bytes), own)) = candidate else { break };
+            // A file without a live value is linked too, so that the collector deletes its tombstones along with it.
+            if let Some(live_bytes) = vouched_bytes {
+                assembly.link_file(candidate, live_bytes)?;
                 continue;
             }
             let live = lister.peek_through(candidate.last)?;
             if live.is_empty() {
                 continue;
             }
-            let surplus = candidate
-                .surplus_over(live)
-                .filter(|_| !would_bloat_backup(held, &candidate, live));
+            let surplus = candidate.surplus_over(own, live);
             if let Some(garbage) = surplus.filter(|_| !candidate.would_keep_a_hole(live)) {
-                assembly.link(&candidate, live)?;
+                assembly.link(candidate, live)?;
                 garbage.into_iter().try_for_each(&mut *note_garbage)?;
                 lister.skip_through(candidate.last);
             } else if std::ptr::eq(candidate.catalog, self.catalog()) && unfit_bytes == 0 {
@@ -218,8 +273,8 @@ impl Mirror {
         Ok(Copies::in_files(files.filter(|it| it.first() <= last && first <= it.last()).cloned()))
     }
 
-    /// Adds a file with the values of `slots`, apart from those that the donors have collected. It asks them
-    /// only for those of which no copy is here.
+    /// Adds a file with the values of `slots`, apart from those that the donors have collected. Each comes from a
+    /// copy here or from the donors, whichever is nearer, and otherwise from the other.
     ///
     /// Monday's backup lacks one value, so Tuesday's writes that file again. Another of its values has rotted on
     /// the only node overnight. If all were fetched, Tuesday's backup would lack a value that Monday's has.
@@ -233,7 +288,7 @@ impl Mirror {
         let entries = (slots[0].id.index, slots[slots.len() - 1].id.index);
         let copies = self.copies(held, entries)?;
         let (here, wanted): (Vec<_>, Vec<_>) =
-            slots.iter().copied().partition(|it| copies.matching(*it).is_some());
+            slots.iter().copied().partition(|it| !self.is_remote && copies.matching(*it).is_some());
         let mut arrived: Vec<_> = here.iter().map(|slot: &Slot| slot.id).collect();
         let mut here = here.into_iter().peekable();
         let mut copy_up_to = |writer: &mut BlobWriter<'_>, end: ValueId| {
@@ -247,7 +302,13 @@ impl Mirror {
         let record = write_file(catalog, entries, |writer| {
             source.fetch(&wanted, &mut |slot, holding| {
                 copy_up_to(writer, slot.id)?;
-                match holding {
+                let remote_copy = || {
+                    (self.is_remote && holding != Holding::Collected)
+                        .then(|| copies.matching(slot))?
+                };
+                let copied =
+                    if matches!(holding, Holding::Intact(_)) { None } else { remote_copy() };
+                match copied.map_or(holding, Holding::Intact) {
                     Holding::Intact(value) => {
                         arrived.push(slot.id);
                         copy(writer, slot, &value)
@@ -419,14 +480,6 @@ fn write_file(
     written
 }
 
-/// A backup writes the `live` values of a file again, from its base's own bytes, once most of that file is garbage.
-///
-/// Each day's files keep a few bookings among many values that the next day replaces. If each backup linked them
-/// all, it would grow by a day's writes every day.
-fn would_bloat_backup(held: Option<&BlobStore>, candidate: &Candidate<'_>, live: &[Slot]) -> bool {
-    held.is_some_and(|it| it.is_backup) && 2 * bytes_of(live) < candidate.file.record().value_bytes
-}
-
 fn bytes_of(slots: &[Slot]) -> u64 {
     slots.iter().map(|slot| u64::from(slot.len)).sum()
 }
@@ -447,12 +500,6 @@ impl<'a> Assembly<'a> {
     fn new(path: &'a Path, index: Index, rows: Option<KnownRows<'a>>) -> Self {
         let list = BlobList { through: index, collected: index, ..BlobList::default() };
         Self { path, list, damage: KnownDamage::default(), rows }
-    }
-
-    /// A file without a live value is linked too, so that the collector deletes its tombstones along with it.
-    fn link_if_vouched_for(&mut self, from: &Candidate<'_>) -> Result<bool, StoreError> {
-        let live_bytes = self.rows.as_ref().and_then(|rows| rows.vouched_bytes(from));
-        live_bytes.map_or(Ok(false), |bytes| self.link_file(from, bytes).map(|()| true))
     }
 
     /// Links a file that has these `live` values of the donor's list.

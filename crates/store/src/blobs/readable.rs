@@ -300,6 +300,6 @@ impl NewBlobs<'_> {
         }
         self.damage.save(&**self.context.disk(), self.path)?;
         self.list.save(&**self.context.disk(), self.path)?;
-        census::find_orphans(rows, &self.list, self.path)
+        census::find_orphans(rows, &self.list, (self.context.disk(), self.path))
     }
 }

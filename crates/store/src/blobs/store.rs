@@ -31,8 +31,6 @@ use crate::slot::SlotChecker;
 /// The blobs of one database. It starts no thread: its owner calls [`Self::flush_due`] and
 /// [`Self::collect_garbage`] in the background.
 pub(crate) struct BlobStore {
-    /// Whether these are the values of a backup, whose garbage no collector frees.
-    pub(super) is_backup: bool,
     catalog: Arc<BlobCatalog>,
     flusher: BlobFlusher,
     horizon: Horizon,
@@ -83,10 +81,7 @@ impl BlobStore {
     /// Opens the blobs of a backup, which must not be changed.
     pub fn of_backup(path: &Path, context: Arc<BlobContext>) -> Result<Self, StoreError> {
         let disk = &**context.disk();
-        let mut store =
-            Self::new(path, BlobList::read(disk, path)?, KnownDamage::load(disk, path), context);
-        store.is_backup = true;
-        Ok(store)
+        Ok(Self::new(path, BlobList::read(disk, path)?, KnownDamage::load(disk, path), context))
     }
 
     /// Whether this value is known to have no intact copy here.
@@ -106,7 +101,6 @@ impl BlobStore {
             open_files,
             replaced_bytes: 0.into(),
             collecting: Mutex::default(),
-            is_backup: false,
         }
     }
 

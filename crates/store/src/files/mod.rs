@@ -4,4 +4,5 @@ pub(crate) mod checksum;
 pub(crate) mod deleter;
 pub(crate) mod directory;
 pub(crate) mod durable;
+pub(crate) mod objects;
 pub(crate) mod space;

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rust_rocksdb::DB;
 use tempfile::TempDir;
-use tidemark_disk::RealDisk;
+use tidemark_disk::{Disk, RealDisk};
 use tidemark_kv::auth::{Policy, locked_row};
 use tidemark_kv::lease::Age;
 use tidemark_kv::{
@@ -99,13 +99,13 @@ impl ReadableState {
         logs: &[Reader],
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, StoreError> {
-        Self::read_beyond(&ReadBack::default(), path, logs, on_bytes)
+        Self::read_beyond(&ReadBack::default(), (Arc::new(RealDisk), path), logs, on_bytes)
     }
 
     /// The same, but the values that have just been `read_back` are not read again.
     pub(crate) fn read_beyond(
         read_back: &ReadBack,
-        path: &Path,
+        (disk, path): (Arc<dyn Disk>, &Path),
         logs: &[Reader],
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<Self, StoreError> {
@@ -125,7 +125,7 @@ impl ReadableState {
             may_lack_rows &= !fill_gaps_from(log, index, records)?;
         }
 
-        let context = Arc::new(BlobContext::of_stopped(path));
+        let context = Arc::new(BlobContext::of_stopped(disk, path));
         let place = (path, context.clone());
         let blobs =
             ReadableBlobs::read(place, read_back, (&records.get(), index), &mut faults, on_bytes)?;

@@ -1,5 +1,6 @@
 //! Answers the requests of a peer or a backup that fetches this state.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -156,5 +157,9 @@ impl Store {
 impl Donors for Store {
     fn ask(&self, _donor: usize, request: &StateRequest) -> Result<StateReply, String> {
         Ok(self.answer(request))
+    }
+
+    fn local_checkpoint(&self, id: u64) -> Option<PathBuf> {
+        Some(self.checkpoints.path(id))
     }
 }

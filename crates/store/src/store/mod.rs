@@ -2,12 +2,13 @@
 
 mod answer;
 mod apply;
+mod backup;
 mod compare;
 mod fork;
 mod open;
 mod reconcile;
 mod replace;
-mod restore;
+mod replay;
 mod trim;
 
 use std::path::PathBuf;
@@ -19,6 +20,7 @@ use tidemark_kv::auth::Policy;
 use tidemark_kv::{Membership, Opening, Progress, View};
 use tidemark_log::{Index, Position};
 
+pub use self::replay::Run;
 use crate::blobs::{DamageReport, Peers};
 use crate::database::job::DatabaseJob;
 use crate::database::stats::StoreStats;
@@ -127,6 +129,11 @@ impl Store {
     /// Lets the state fetch the values that it cannot read from `peers`.
     pub fn repair_from(&self, peers: Arc<dyn Peers>) {
         self.factory.context.peers.get_or_init(|| peers);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn receiver(&self) -> &StateReceiver {
+        &self.receiver
     }
 
     #[cfg(test)]

@@ -50,24 +50,9 @@ impl Store {
         if generations.is_empty() && !directory.has_damaged()? {
             Differences::set_aside(path)?;
         }
-        let cache = block_cache(&config);
-        let live =
-            generations.pop().map_or_else(|| create_empty(&directory, &config, &cache), Ok)?;
-
-        let free_space = Arc::new(FreeSpace::default());
-        let deleter =
-            Arc::new(FileDeleter::start(&directory, free_space.clone(), config.scheduler.clone())?);
-        let context = Arc::new(BlobContext {
-            config,
-            directory: directory.clone(),
-            free_space,
-            deleter: Arc::downgrade(&deleter),
-            log: OnceLock::new(),
-            committed: 0.into(),
-            peers: OnceLock::new(),
-        });
-        let differences = Arc::new(Differences::load(path)?);
-        let factory = DatabaseFactory { context, cache, guard, differences };
+        let (factory, deleter) = start_factory(&directory, config, guard)?;
+        let create = || create_empty(&directory, &factory.context.config, &factory.cache);
+        let live = generations.pop().map_or_else(create, Ok)?;
         let view = open_view(&factory, &live)?;
         raise_format_file(path, view.database().cluster_version())?;
         generations.iter().try_for_each(|replaced| directory.throw_away(&replaced.path))?;
@@ -204,6 +189,28 @@ impl Store {
         }
         Ok(aside)
     }
+}
+
+/// Sets up what all databases under `directory` share.
+pub(super) fn start_factory(
+    directory: &StateDirectory,
+    config: StoreConfig,
+    guard: SnapshotGuard,
+) -> Result<(DatabaseFactory, Arc<FileDeleter>), StoreError> {
+    let (cache, free_space) = (block_cache(&config), Arc::new(FreeSpace::default()));
+    let deleter =
+        Arc::new(FileDeleter::start(directory, free_space.clone(), config.scheduler.clone())?);
+    let context = Arc::new(BlobContext {
+        config,
+        directory: directory.clone(),
+        free_space,
+        deleter: Arc::downgrade(&deleter),
+        log: OnceLock::new(),
+        committed: 0.into(),
+        peers: OnceLock::new(),
+    });
+    let differences = Arc::new(Differences::load(directory.root())?);
+    Ok((DatabaseFactory { context, cache, guard, differences }, deleter))
 }
 
 /// Opens a database, and takes the first view of it.

@@ -1,6 +1,5 @@
-//! Fetches, mends or copies in another state, and puts it in the place of this one.
+//! Fetches or mends another state, and puts it in the place of this one.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use tidemark_kv::View;
@@ -8,22 +7,15 @@ use tidemark_mutant::mutant;
 
 use super::Store;
 use super::open::open_view;
-use crate::blobs::{BlobList, BlobStore, ReadBack};
-use crate::config::StoreConfig;
+use crate::blobs::{BlobList, BlobStore};
+use crate::database::create_empty;
 use crate::database::stats::StoreStats;
-use crate::database::{ReadOnlyDatabase, create_empty};
 use crate::error::StoreError;
 use crate::files::directory::Generation;
 use crate::format::{format_like, raise_format_file};
-use crate::rows::rocks::options::block_cache;
-use crate::transfer as snapshot;
 use crate::transfer::{
-    Backup, Damaged, Donors, FetchPlan, Fetcher, Held, Incoming, Listing, Mending,
-    StagedCheckpoint, Unopened, unlisted_checkpoint,
+    Damaged, Donors, FetchPlan, Fetcher, Held, Mending, StagedCheckpoint, Unopened, fetch,
 };
-
-/// A backup asks for so many checkpoints, if its donor cannot list their values.
-const BACKUP_TRIES_MAX: usize = 3;
 
 impl Store {
     /// Fetches a state from `donors`, for [`Self::install`]. This blocks, for hours if need be.
@@ -46,13 +38,8 @@ impl Store {
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
         let rows = Some(&database.rocks).filter(|it| damaged.is_none() && it.check().is_ok());
         let held = Held { values: Some(damaged.as_ref().unwrap_or(live)), rows, backup: None };
-        let mut staged = snapshot::fetch(
-            &self.receiver,
-            (donors, Fetcher::Node(self)),
-            plan,
-            held,
-            &self.factory,
-        )?;
+        let mut staged =
+            fetch(&self.receiver, (donors, Fetcher::Node(self)), plan, held, &self.factory)?;
         staged.evidence = self.gather_evidence(&staged)?;
         self.keep_dropped_rows(&mut staged, donors)?;
         Ok(staged)
@@ -125,52 +112,6 @@ impl Store {
         mended
     }
 
-    /// Makes a backup of the state of `donors` somewhere under `work`, from where the caller moves it.
-    ///
-    /// It fetches no value that `base` has, which must be of the same cluster. After an error or a
-    /// crash, a call with the same `work` keeps what has arrived.
-    pub fn back_up(
-        donors: &dyn Donors,
-        plan: FetchPlan,
-        base: Option<&Backup>,
-        work: &Path,
-    ) -> Result<Backup, StoreError> {
-        // This state is empty, and only receives. A try that was killed may have removed half of it.
-        let (store, _) = Self::open_or_discard(work, StoreConfig::default(), Arc::new(|_| true))?;
-        let open = |base: &Backup| BlobStore::of_backup(base.path(), store.factory.context.clone());
-        let held = base.map(open).transpose()?;
-        let held = Held { values: held.as_ref(), rows: None, backup: base };
-        let fetch = || {
-            ReadBack::during(|written| {
-                snapshot::fetch(
-                    &store.receiver,
-                    (donors, Fetcher::Backup(written)),
-                    plan,
-                    held,
-                    &store.factory,
-                )
-            })
-        };
-        let mut tries = std::iter::repeat_with(fetch).take(BACKUP_TRIES_MAX);
-        let ended = tries.find(|(_, staged)| staged.as_ref().err() != Some(&unlisted_checkpoint()));
-        let (read_back, staged) = ended.ok_or_else(unlisted_checkpoint)?;
-        let staged = staged?;
-        Ok(Backup::of_database(&staged.files, staged.listing)?.having(read_back))
-    }
-
-    /// Takes a snapshot, closes the state, and turns its database into a backup, from where the caller moves it.
-    pub fn into_backup(self) -> Result<Backup, StoreError> {
-        self.snapshot_and_wait()?;
-        let (path, source) = (self.database().path().to_owned(), self.source());
-        let cluster_version = self.database().cluster_version();
-        drop(self);
-        let config = StoreConfig::small();
-        let database = ReadOnlyDatabase::open(&path, &config, &block_cache(&config))?;
-        let (id, progress, files) = (fastrand::u64(1..), database.progress, database.all_files()?);
-        drop(database);
-        Backup::of_database(&path, Listing { id, source, cluster_version, progress, files })
-    }
-
     /// Leaves the trace by which `verify` tells a node that is about to fetch a state from one that has lost its own.
     pub fn expect_fetch(&self) -> Result<(), StoreError> {
         let (disk, path) = (self.directory.disk(), self.directory.incoming());
@@ -207,17 +148,6 @@ impl Store {
             tracing::warn!("the damaged state may hold more, and is kept in {}", aside.display());
         }
         self.abandon_transfer()
-    }
-
-    /// Starts to copy in the backup of `listing`, keeping those of its files that are here already.
-    pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
-        self.receiver.receive(listing)
-    }
-
-    /// Checks that the received files are a database, and the one that was announced. If they are
-    /// not, they are deleted, so that the next transfer starts afresh.
-    pub fn stage(&self, incoming: Incoming) -> Result<StagedCheckpoint, StoreError> {
-        self.receiver.stage(incoming, &self.factory)
     }
 
     /// Makes `staged` the state, unless that would go backwards. Returns whether it did.

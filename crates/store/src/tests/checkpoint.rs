@@ -11,18 +11,9 @@ use tidemark_log::Index;
 use super::{History, Serial, copy, eventually, files, files_named, open};
 use crate::files::checksum::crc32c;
 use crate::{
-    Backup, FetchPlan, FileInfo, Incoming, Listing, PIECE_BYTES, StagedCheckpoint, StateReply,
-    StateRequest, Store,
+    Backup, FetchPlan, FileInfo, Listing, PIECE_BYTES, StagedCheckpoint, StateReply, StateRequest,
+    Store,
 };
-
-fn receive_file(checkpoint: &Backup, incoming: &Incoming, number: usize) {
-    let mut from = checkpoint.open(&incoming.listing().files[number]).unwrap();
-    let mut to = incoming.create(number).unwrap();
-    while let Some(piece) = from.next_piece().unwrap() {
-        to.write(piece).unwrap();
-    }
-    to.finish().unwrap();
-}
 
 pub(super) fn fetch(donor: &Store, store: &Store) -> StagedCheckpoint {
     store.fetch(donor, FetchPlan::default()).unwrap()
@@ -33,24 +24,16 @@ pub(super) fn back_up(store: &Store) -> (Backup, TempDir) {
     (Store::back_up(store, FetchPlan::default(), None, work.path()).unwrap(), work)
 }
 
-/// Copies a backup in, as a restore does.
-pub(super) fn receive(checkpoint: &Backup, store: &Store) -> StagedCheckpoint {
-    let incoming = store.receive(checkpoint.listing().clone()).unwrap();
-    for &number in incoming.missing() {
-        receive_file(checkpoint, &incoming, number);
-    }
-    store.stage(incoming).unwrap()
-}
-
 #[test]
 fn a_checkpoint_holds_the_latest_writes_and_never_takes_a_state_back() {
-    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let (donor, receiver) = (open(dirs[0].path()), open(dirs[1].path()));
     let (mut model, mut rng) = (Serial::default(), Rng::with_seed(1));
     model.append(kind::MEMBERSHIP, "members".into());
     model.fill(&mut rng, 99);
     donor.apply(&model.log).unwrap();
-    let (old, _work) = back_up(&donor);
+    let old = open(dirs[2].path());
+    old.apply(&model.log).unwrap();
     donor.apply(&model.fill(&mut rng, 3000)).unwrap();
 
     assert_eq!(receiver.install(fetch(&donor, &receiver)), Ok(true));
@@ -58,8 +41,8 @@ fn a_checkpoint_holds_the_latest_writes_and_never_takes_a_state_back() {
         (model.assert_prefix(&receiver), receiver.snapshot_position().index.0),
         (3100, 3100)
     );
-    assert_eq!(receive(&old, &receiver).progress().position.index.0, 100);
-    assert_eq!(receiver.install(receive(&old, &receiver)), Ok(false));
+    assert_eq!(fetch(&old, &receiver).progress().position.index.0, 100);
+    assert_eq!(receiver.install(fetch(&old, &receiver)), Ok(false));
 
     receiver.apply(&model.fill(&mut rng, 100)).unwrap();
     receiver.snapshot_and_wait().unwrap();
@@ -75,16 +58,16 @@ fn a_crash_around_the_commit_point_leaves_the_old_state_or_the_new() {
     donor.apply(&model.fill(&mut Rng::with_seed(2), 200)).unwrap();
     store.apply(&model.log[..50]).unwrap();
     store.snapshot_and_wait().unwrap();
-    let (checkpoint, _work) = back_up(&donor);
-    drop((receive(&checkpoint, &store), store));
+    drop((fetch(&donor, &store), store));
 
     copy(receiver, before);
     let store = open(before);
     assert_eq!(model.assert_prefix(&store), 50);
-    assert!(store.receive(checkpoint.listing().clone()).unwrap().missing().is_empty());
+    assert_eq!(store.install(fetch(&donor, &store)), Ok(true));
+    assert_eq!(model.assert_prefix(&store), 200);
 
     copy(receiver, after);
-    fs::rename(after.join("incoming/files"), after.join("db-2-ab")).unwrap();
+    fs::rename(after.join("incoming/database"), after.join("db-2-ab")).unwrap();
     let store = open(after);
     assert_eq!(model.assert_prefix(&store), 200);
     eventually("the old database goes", || files_named(after, "CURRENT").len() == 1);
@@ -100,7 +83,7 @@ fn tables_are_kept_for_the_same_database_only() {
 
     donor.apply(&model.fill(&mut rng, 100)).unwrap();
     let newer = checkpoint(&donor, 1);
-    let missing = |listing| receiver.receive(listing).unwrap().missing().len();
+    let missing = |listing| receiver.receiver().receive(listing).unwrap().missing().len();
     // The second snapshot's table, and the two files of each checkpoint.
     assert_eq!((missing(newer.clone()), newer.files.len()), (3, 4));
     assert_eq!(missing(Listing { source: 7, ..newer }), 4);
@@ -165,13 +148,19 @@ fn files_that_are_not_what_was_announced_are_never_staged() {
         listings[left_out + 1].files.remove(left_out);
     }
     for listing in listings {
-        let incoming = receiver.receive(listing.clone()).unwrap();
-        for &number in incoming.missing() {
-            receive_file(&checkpoint, &incoming, number);
+        let dir = tempfile::tempdir().unwrap();
+        for file in &listing.files {
+            fs::copy(checkpoint.path().join(&file.name), dir.path().join(&file.name)).unwrap();
         }
-        assert!(receiver.stage(incoming).unwrap_err().is_damage(), "{listing:?}");
-        assert!(!dirs[1].path().join("incoming").exists());
+        fs::write(dir.path().join(Backup::LISTING), listing.encode()).unwrap();
+        let restored = receiver.restore(&Backup::load(dir.path()).unwrap(), &mut drop);
+        // The next would otherwise have the files that this one has copied.
+        receiver.abandon_transfer().unwrap();
+        assert!(restored.unwrap_err().is_damage(), "{listing:?}");
+        assert_eq!(receiver.progress().position.index, Index(0));
     }
+    receiver.restore(&checkpoint, &mut drop).unwrap();
+    assert_eq!(receiver.progress(), donor.progress());
 }
 
 #[test]
@@ -241,7 +230,7 @@ fn a_file_that_is_received_is_first_synced_after_8_mib() {
         progress: store.progress(),
         files,
     };
-    let incoming = store.receive(listing).unwrap();
+    let incoming = store.receiver().receive(listing).unwrap();
     std::os::unix::fs::symlink("/dev/null", dir.path().join("incoming/part")).unwrap();
 
     let (mut file, piece) = (incoming.create(0).unwrap(), vec![0; PIECE_BYTES]);

@@ -10,7 +10,7 @@ use tidemark_kv::{
 };
 use tidemark_log::Index;
 
-use super::checkpoint::{back_up, fetch, receive};
+use super::checkpoint::{back_up, fetch};
 use super::history::open;
 use super::mend::{Member, SAVED};
 use crate::{ReadableState, Store, StoreView, replace_state};
@@ -210,7 +210,7 @@ fn a_clear_that_is_partly_swept_survives_a_transfer_a_restore_a_mend_and_a_rescu
     receiver.install(fetch(&store, &receiver)).unwrap();
     check(&receiver);
     let (backup, _work) = back_up(&receiver);
-    restored.install(receive(&backup, &restored)).unwrap();
+    restored.restore(&backup, &mut drop).unwrap();
     check(&restored);
     drop(restored);
 

@@ -5,7 +5,7 @@ use fastrand::Rng;
 use tidemark_kv::auth::Principal;
 use tidemark_kv::{Effect, Keys, Meta, Refusal, Span, Table, ValueId, kind, revision};
 
-use super::checkpoint::{back_up, fetch, receive};
+use super::checkpoint::{back_up, fetch};
 use super::mend::{Member, SAVED};
 use super::{History, Serial, files_named, flip, open};
 use crate::{ReadableState, Store, replace_state};
@@ -75,7 +75,7 @@ fn a_row_of_any_table_survives_a_snapshot_a_transfer_a_backup_a_restore_a_mend_a
 
     let ((backup, _work), restored) = (back_up(&receiver), open(third.path()));
     assert_eq!(backup.verify(&mut |_| {}), Ok(Vec::new()));
-    restored.install(receive(&backup, &restored)).unwrap();
+    restored.restore(&backup, &mut drop).unwrap();
     assert_whole(&restored, "a backup and a restore");
     drop(restored);
 

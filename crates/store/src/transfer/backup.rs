@@ -7,19 +7,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rust_rocksdb::DB;
-use tidemark_disk::RealDisk;
+use tidemark_disk::{Disk, RealDisk};
 use tidemark_kv::auth::locked_row;
 use tidemark_kv::{Membership, Table};
 
 use super::incoming::{files_in, mirrors_in};
-use super::listing::{LISTING, Listing, is_blob_file, is_table};
+use super::listing::{LISTING, Listing, is_table};
 use crate::blobs::{DamageReport, Mirror, ReadBack, recorded_damage};
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, open_rows};
 use crate::error::{At, StoreError};
-use crate::files::checksum::{CheckedFile, FileInfo};
+use crate::files::checksum::FileInfo;
 use crate::files::directory::StateDirectory;
 use crate::files::durable;
+use crate::files::objects::is_blob_file;
 use crate::repair::loss::{KeySpan, LostValue, recorded_gaps, unreleased_spans};
 use crate::repair::readable::ReadableState;
 use crate::rows::rocks::layout::row_key;
@@ -31,6 +32,8 @@ use crate::rows::rocks::{ManifestRepair, Records};
 pub struct Backup {
     path: PathBuf,
     listing: Listing,
+    /// The disk for its blob files, if `path` has only their stubs.
+    objects: Option<Arc<dyn Disk>>,
     /// What was verified while this process made it.
     read_back: ReadBack,
 }
@@ -43,7 +46,7 @@ impl Backup {
     pub fn load(path: &Path) -> Result<Self, StoreError> {
         let file = path.join(LISTING);
         let listing = Listing::decode(&fs::read(&file).at(&file)?, &file)?;
-        Ok(Self { path: path.to_owned(), listing, read_back: ReadBack::default() })
+        Ok(Self::on(None, path.to_owned(), listing))
     }
 
     /// Makes a backup of the database in `path`, by writing its listing. Other files there are removed.
@@ -54,7 +57,11 @@ impl Backup {
         }
         durable::write(&RealDisk, &path.join(LISTING), &listing.encode())?;
         durable::sync_dir(&RealDisk, path)?;
-        Ok(Self { path: path.to_owned(), listing, read_back: ReadBack::default() })
+        Ok(Self::on(None, path.to_owned(), listing))
+    }
+
+    pub(super) fn on(objects: Option<Arc<dyn Disk>>, path: PathBuf, listing: Listing) -> Self {
+        Self { path, listing, objects, read_back: ReadBack::default() }
     }
 
     pub(crate) fn having(self, read_back: ReadBack) -> Self {
@@ -93,9 +100,14 @@ impl Backup {
         &self.listing
     }
 
-    /// Starts reading one of its files.
-    pub fn open(&self, file: &FileInfo) -> Result<CheckedFile, StoreError> {
-        CheckedFile::open(Arc::new(RealDisk), &self.path, file)
+    /// Whether its directory is a scratch copy that [`StoredBackup::open`](super::StoredBackup::open) has made.
+    pub(crate) fn is_scratch(&self) -> bool {
+        self.objects.is_some()
+    }
+
+    /// The disk on which its blob files can be read.
+    pub(super) fn disk(&self) -> Arc<dyn Disk> {
+        self.objects.clone().unwrap_or_else(|| Arc::new(RealDisk))
     }
 
     /// Reads every byte, checks that its files are the database that it lists, and that each row has its
@@ -140,18 +152,27 @@ impl Backup {
         read_back: &ReadBack,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(Vec<LostValue>, HashSet<FileInfo>), StoreError> {
-        let state = ReadableState::read_beyond(read_back, &self.path, &[], on_bytes)?;
+        let state =
+            ReadableState::read_beyond(read_back, (self.disk(), &self.path), &[], on_bytes)?;
         state.faults().first().cloned().map_or(Ok(()), Err)?;
-        let config = StoreConfig::small();
-        let database = self.listing.open_database(&self.path, &config, &block_cache(&config))?;
-        Ok((state.lost_values().to_vec(), database.data_files()?.into_iter().collect()))
+        let database = self.database()?;
+        database.check_progress(self.listing.progress)?;
+        let (files, listed) =
+            (database.data_files()?, HashSet::<_>::from_iter(&self.listing.files));
+        if let Some(file) = files.iter().find(|file| !listed.contains(file)) {
+            return Err(StoreError::damaged(&self.path.join(&file.name), "it is not as listed"));
+        }
+        Ok((state.lost_values().to_vec(), files.into_iter().collect()))
+    }
+
+    fn database(&self) -> Result<ReadOnlyDatabase<'_>, StoreError> {
+        let (config, path) = (StoreConfig::small(), self.with_sound_manifest()?);
+        ReadOnlyDatabase::open((self.disk(), path), &config, &block_cache(&config))
     }
 
     /// The latest membership entry that it has applied.
     pub fn membership(&self) -> Result<Option<Membership>, StoreError> {
-        let config = StoreConfig::small();
-        ReadOnlyDatabase::open(self.with_sound_manifest()?, &config, &block_cache(&config))?
-            .membership()
+        self.database()?.membership()
     }
 
     /// The spans of keys in which rows could not be read when it was made, or before.

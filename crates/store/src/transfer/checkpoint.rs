@@ -271,7 +271,7 @@ impl Checkpoints {
         expired.into_iter().try_for_each(|id| self.release(id))
     }
 
-    fn path(&self, id: u64) -> PathBuf {
+    pub fn path(&self, id: u64) -> PathBuf {
         self.directory.outgoing().join(format!("{id:016x}"))
     }
 }

@@ -1,6 +1,7 @@
 //! The receiver's requests to its donors: which donor gets which, and how many are under way.
 
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::thread;
@@ -58,6 +59,11 @@ pub trait Donors: Sync {
     /// Puts a request to the donor with this number, and waits for its reply. An error ends a fetch
     /// from that donor, so this should outlast a broken connection.
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String>;
+
+    /// The directory of the first donor's checkpoint of this name, if that is on the receiver's file system.
+    fn local_checkpoint(&self, _id: u64) -> Option<PathBuf> {
+        None
+    }
 
     /// Is told from time to time that the checkpoint will have applied at least `index`, and about how
     /// many bytes are still to come.

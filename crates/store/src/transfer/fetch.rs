@@ -74,7 +74,7 @@ pub(crate) struct Held<'a> {
     pub values: Option<&'a BlobStore>,
     /// The rows of the old state, unless they are known to be damaged.
     pub rows: Option<&'a Rocks>,
-    /// That earlier backup, whose tables may be the donor's.
+    /// A backup whose tables may be the donor's, and may be linked.
     pub backup: Option<&'a Backup>,
 }
 
@@ -84,6 +84,8 @@ pub(crate) enum Fetcher<'a> {
     Node(&'a dyn Donors),
     /// A backup, which reads its files back as they are written.
     Backup(WrittenFiles),
+    /// A backup whose blob files are [objects](crate::files::objects), and whose other files become objects next.
+    Sink,
 }
 
 /// Fetches a state from `donors`, and uses what is `held` where it can.
@@ -94,15 +96,18 @@ pub(crate) fn fetch(
     held: Held<'_>,
     factory: &DatabaseFactory,
 ) -> Result<StagedCheckpoint, StoreError> {
+    let is_sink = matches!(fetcher, Fetcher::Sink);
     let (own, written) = match fetcher {
         Fetcher::Node(own) => (Some(own), None),
         Fetcher::Backup(written) => (None, Some(written)),
+        Fetcher::Sink => (None, None),
     };
     let place = receiver.begin_fetch(plan.history, own.is_none())?;
     let session = Session::new(donors, own, plan.takes_what_there_is);
-    let mirror = Mirror::open(&place.values, &factory.context, written)?;
+    let mirror = Mirror::open(&place.values, &factory.context, written, is_sink)?;
     let (setbacks, kept_bytes) = (&receiver.setbacks, receiver.kept_bytes());
-    let fetch = Fetch { session, plan, factory, mirror, held, setbacks, kept_bytes };
+    let base = held.values.filter(|_| own.is_none());
+    let fetch = Fetch { session, plan, factory, mirror, held, base, setbacks, kept_bytes };
     let summary = fetch.copy_values()?;
 
     let target = &place.database;
@@ -119,7 +124,8 @@ pub(crate) fn fetch(
         }
         let incoming = receiver.begin(listing.clone(), place.claim.clone())?;
         fs::create_dir(target).at(target)?;
-        fetch.copy_tables(&incoming, target).map(|()| (listing, None))
+        let local = donors.local_checkpoint(fetch.session.checkpoint).filter(|_| is_sink);
+        fetch.copy_tables(&incoming, local.as_deref(), target).map(|()| (listing, None))
     });
     let updated_from = assembled.as_ref().ok().and_then(|(_, base)| *base).unwrap_or_default();
     let checked = assembled.and_then(|(listing, base)| {
@@ -161,6 +167,8 @@ struct Fetch<'a> {
     factory: &'a DatabaseFactory,
     mirror: Mirror,
     held: Held<'a>,
+    /// The held values, if they are an earlier backup's. No collector frees their garbage.
+    base: Option<&'a BlobStore>,
     setbacks: &'a Setbacks,
     /// The size of the tables that earlier tries have left. Each is used, or deleted before others arrive.
     kept_bytes: u64,
@@ -181,6 +189,10 @@ impl Fetch<'_> {
         let reply_bytes = config.blob_file_bytes_max().min((REQUESTS_MAX as u64) << 20);
         let files_at_once_max =
             (config.memory_bytes as u64 / 8 / reply_bytes).clamp(1, FILES_AT_ONCE_MAX);
+        if let Some(base) = self.base {
+            let snapshot = self.session.summary(through, Some(self.plan.at_least))?.snapshot;
+            self.mirror.thin_out(&source, base, (snapshot, files_at_once_max as usize))?;
+        }
         let mut bytes_before = u64::MAX;
         loop {
             let summary = self.session.summary(through, Some(self.plan.at_least))?;
@@ -304,23 +316,30 @@ impl Fetch<'_> {
         listing: &Listing,
         target: &'t Path,
     ) -> Result<ReadOnlyDatabase<'t>, StoreError> {
-        let database =
-            ReadOnlyDatabase::open(target, &self.factory.context.config, &self.factory.cache)?;
-        if database.progress != listing.progress {
-            return Err(StoreError::damaged(target, "it is not at the position announced"));
-        }
-        Ok(database)
+        let BlobContext { config, directory, .. } = &*self.factory.context;
+        let database = ReadOnlyDatabase::open(
+            (directory.disk().clone(), target),
+            config,
+            &self.factory.cache,
+        )?;
+        database.check_progress(listing.progress).map(|()| database)
     }
 
-    /// Steps 2 and 3 for any other receiver. Puts the database together in `target`.
-    fn copy_tables(&self, incoming: &Incoming, target: &Path) -> Result<(), StoreError> {
+    /// Steps 2 and 3 for any other receiver. Puts the database together in `target`. It links the tables if it
+    /// has the `local` directory of the checkpoint.
+    fn copy_tables(
+        &self,
+        incoming: &Incoming,
+        local: Option<&Path>,
+        target: &Path,
+    ) -> Result<(), StoreError> {
         let (index, base) = (incoming.listing().progress.position.index, self.held.backup);
         let mut table_bytes = incoming.missing_bytes();
         self.session.donors.note_progress(index, table_bytes);
         let survey = self.mirror.survey(self.held.values, index);
         let complete = || self.complete_values(survey, table_bytes, target);
-        // A backup's base may be on another file system, so that each link is a slow copy.
-        let garbage = if base.is_some() {
+        // A backup's base may be far away, so that each link is a slow copy or needs a slow read.
+        let garbage = if self.base.is_some() {
             let mut growth = Growth::of(self.factory.context.directory.incoming(), Instant::now());
             self.session.keeping_alive(|| growth.goes_on(Instant::now()), complete)
         } else {
@@ -328,7 +347,10 @@ impl Fetch<'_> {
         }?;
 
         self.session.donors.note_progress(index, incoming.missing_bytes());
-        let in_base = incoming.listing().names_shared_with(base.map(Backup::listing));
+        let at_hand = local
+            .map(|path| (path, incoming.listing()))
+            .or(base.map(|it| (it.path(), it.listing())));
+        let in_base = incoming.listing().names_shared_with(at_hand.map(|it| it.1));
         for &number in incoming.missing() {
             let info = &incoming.listing().files[number];
             if in_base.contains(&*info.name) {
@@ -342,8 +364,8 @@ impl Fetch<'_> {
         }
         // A base on another file system is copied only now, since the checkpoint would expire meanwhile.
         for file in &incoming.listing().files {
-            let base = base.filter(|_| in_base.contains(&*file.name));
-            let from = base.map_or_else(|| incoming.path_of(file), |it| it.path().join(&file.name));
+            let base = at_hand.filter(|_| in_base.contains(&*file.name));
+            let from = base.map_or_else(|| incoming.path_of(file), |it| it.0.join(&file.name));
             let to = target.join(&file.name);
             if is_table(&file.name) {
                 durable::link_or_copy(&RealDisk, &from, &to)?;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! incoming/values-<history>/   the mirror: the values that have been fetched
-//! incoming/LISTING             the files that are being copied whole: a checkpoint's, or a backup's
+//! incoming/LISTING             the checkpoint's files, which are copied whole
 //! incoming/files/              those of them that are finished
 //! incoming/part                the one that is being copied
 //! incoming/database/           links to all that the new database needs, made afresh by each try
@@ -29,7 +29,6 @@ use tidemark_log::Index;
 
 use super::listing::{LISTING, Listing};
 use super::setbacks::Setbacks;
-use crate::database::DatabaseFactory;
 use crate::database::differences::Described;
 use crate::error::{At, StoreError};
 use crate::files::checksum::{FileInfo, digest};
@@ -63,7 +62,7 @@ pub(super) struct Workplace {
 
 /// Listed files that are being copied. Dropping this keeps the finished ones for the next try.
 #[derive(Debug)]
-pub struct Incoming {
+pub(crate) struct Incoming {
     path: PathBuf,
     listing: Listing,
     missing: Vec<usize>,
@@ -84,11 +83,6 @@ pub struct StagedCheckpoint {
 }
 
 impl StagedCheckpoint {
-    fn new(files: PathBuf, listing: Listing, claim: Arc<Claim>) -> Self {
-        let (dropped, updated_from, evidence) = Default::default();
-        Self { files, listing, dropped, updated_from, evidence, _claim: claim }
-    }
-
     /// What shows whether it descends from the state for which it was [fetched](crate::Store::fetch).
     pub fn evidence(&self) -> &Evidence {
         &self.evidence
@@ -111,6 +105,16 @@ pub(crate) struct StateReceiver {
 impl StateReceiver {
     pub fn new(directory: StateDirectory, deleter: Arc<FileDeleter>) -> Self {
         Self { directory, deleter, is_claimed: Arc::default(), setbacks: Setbacks::default() }
+    }
+
+    pub fn deleter(&self) -> &FileDeleter {
+        &self.deleter
+    }
+
+    /// Starts to copy the files of `listing`, as a fetch does.
+    #[cfg(test)]
+    pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
+        self.begin(listing, self.claim()?)
     }
 
     /// Deletes what an unfinished transfer left, unless one is running.
@@ -167,15 +171,18 @@ impl StateReceiver {
                 self.deleter.delete(&self.directory.incoming().join(FILES))?;
             }
         }
-        Ok(StagedCheckpoint::new(place.database, outcome?, place.claim))
+        let (files, (dropped, updated_from, evidence)) = (place.database, Default::default());
+        Ok(StagedCheckpoint {
+            files,
+            listing: outcome?,
+            dropped,
+            updated_from,
+            evidence,
+            _claim: place.claim,
+        })
     }
 
     /// Starts to copy the files of `listing`, keeping those that are already here.
-    pub fn receive(&self, listing: Listing) -> Result<Incoming, StoreError> {
-        self.begin(listing, self.claim()?)
-    }
-
-    /// The same, for a caller that has the claim already.
     pub(super) fn begin(
         &self,
         listing: Listing,
@@ -203,24 +210,6 @@ impl StateReceiver {
         let is_missing = |number: &usize| !kept.contains(&*listing.files[*number].name);
         let missing = (0..listing.files.len()).filter(is_missing).collect();
         Ok(Incoming { path, listing, missing, claim })
-    }
-
-    /// Makes sure that the files copied are a database, and the one that was promised. If they
-    /// are not, they are deleted, so that the next try starts afresh.
-    pub fn stage(
-        &self,
-        incoming: Incoming,
-        factory: &DatabaseFactory,
-    ) -> Result<StagedCheckpoint, StoreError> {
-        let Incoming { path, listing, claim, .. } = incoming;
-        let files = path.join(FILES);
-        let checked = listing
-            .open_database(&files, &factory.context.config, &factory.cache)
-            .and_then(|database| database.check_rows_have_values());
-        if checked.as_ref().is_err_and(StoreError::is_damage) {
-            self.deleter.delete(&path)?;
-        }
-        checked.map(|()| StagedCheckpoint::new(files, listing, claim))
     }
 
     fn claim(&self) -> Result<Arc<Claim>, StoreError> {
@@ -293,7 +282,7 @@ impl Incoming {
 }
 
 /// One of the [`Incoming`] files.
-pub struct IncomingFile {
+pub(crate) struct IncomingFile {
     file: File,
     part: PathBuf,
     path: PathBuf,

@@ -13,16 +13,14 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use prost::encoding::encode_varint;
-use rust_rocksdb::Cache;
 use tidemark_formats::{BACKUP, ClusterVersion, Format, STATE};
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position, Term};
 
 use crate::blobs::{DAMAGE_FILE, LIST_FILE};
-use crate::config::StoreConfig;
-use crate::database::ReadOnlyDatabase;
 use crate::error::StoreError;
 use crate::files::checksum::{FileInfo, crc32c};
+use crate::files::objects::is_blob_file;
 use crate::migration::{PRUNED_FILE, version_of_unversioned_backup};
 use crate::varint::numbers;
 
@@ -73,25 +71,6 @@ impl Listing {
                 [numbers.map(u64::to_le_bytes).as_flattened(), file.name.as_bytes()].concat();
             (file, crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes))
         })
-    }
-
-    /// Opens the files in `path`, if they are a database and the one that is listed here. It changes
-    /// nothing, and does not read the tables or blob files through.
-    pub(super) fn open_database<'a>(
-        &self,
-        path: &'a Path,
-        config: &StoreConfig,
-        cache: &Cache,
-    ) -> Result<ReadOnlyDatabase<'a>, StoreError> {
-        let database = ReadOnlyDatabase::open(path, config, cache)?;
-        if database.progress != self.progress {
-            return Err(StoreError::damaged(path, "it is not at the position announced"));
-        }
-        let listed: HashSet<_> = self.files.iter().collect();
-        match database.data_files()?.iter().find(|file| !listed.contains(file)) {
-            Some(file) => Err(StoreError::damaged(&path.join(&file.name), "it is not as listed")),
-            None => Ok(database),
-        }
     }
 
     /// The listing as it is sent and stored.
@@ -175,10 +154,6 @@ impl Listing {
 /// A table never changes, so it is shared by links.
 pub(super) fn is_table(name: &str) -> bool {
     Path::new(name).extension().is_some_and(|extension| extension == "sst")
-}
-
-pub(super) fn is_blob_file(name: &str) -> bool {
-    Path::new(name).extension().is_some_and(|it| it == "values" || it == "slots")
 }
 
 /// Whether `name` is a blob file, or describes those.

@@ -1,4 +1,4 @@
-//! Copies the state to another node, or to a backup.
+//! Copies the state to another node, to a backup, or from one.
 //!
 //! The receiver does the work, and its *donors* only answer requests. It copies the values that it
 //! lacks by their ids, from any donor. One donor then makes a *checkpoint*: hard links to the tables of
@@ -16,7 +16,8 @@
 //! | `mend` | What a node does instead if every member has a damaged table |
 //! | `raw` | What a local backup does instead if its node is too damaged for a checkpoint |
 //! | `listing`, `backup` | A list of files, and a directory that has them all |
-//! | `restore` | Copying a backup in, without its garbage |
+//! | `stored` | A backup that is kept as objects |
+//! | `restore` | A backup as a donor |
 
 mod backup;
 mod call;
@@ -32,6 +33,7 @@ mod restore;
 mod setbacks;
 mod sketch;
 mod stall;
+mod stored;
 mod unopened;
 mod update;
 mod window;
@@ -44,11 +46,12 @@ pub(crate) use self::donors::unlisted_checkpoint;
 pub use self::donors::{Donors, REQUESTS_MAX};
 pub use self::fetch::FetchPlan;
 pub(crate) use self::fetch::{Fetcher, Held, fetch};
+pub use self::incoming::StagedCheckpoint;
 pub(crate) use self::incoming::StateReceiver;
-pub use self::incoming::{Incoming, IncomingFile, StagedCheckpoint};
 pub use self::listing::Listing;
 pub(crate) use self::mend::Damaged;
 pub(crate) use self::mend::{Mending, logged_entries};
 pub use self::raw::copy_raw_files;
-pub(crate) use self::restore::{BackupDonor, copy_files};
+pub(crate) use self::restore::BackupDonor;
+pub use self::stored::StoredBackup;
 pub(crate) use self::unopened::Unopened;

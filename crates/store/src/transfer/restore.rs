@@ -1,8 +1,7 @@
-//! Copies a backup into an empty state. Every byte that is taken is checked on the way.
+//! Lets a backup answer as a member would, so that a restore is a fetch.
 //!
 //! A backup may share files with earlier ones, and so hold many values that have since been replaced. The disk that
-//! it came from may have no room for those. Such a backup serves as the donor of a fetch, which takes only the live
-//! values. Any other is copied file by file, which needs no knowledge of its format.
+//! it came from may have no room for those. A fetch takes only the live values, and checks each on the way.
 
 use std::fs::File;
 use std::ops::RangeInclusive;
@@ -12,45 +11,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rust_rocksdb::DB;
-use tidemark_disk::RealDisk;
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::backup::Backup;
 use super::call::{StateReply, StateRequest, Summary};
 use super::donors::Donors;
-use super::incoming::Incoming;
 use super::listing::{Listing, is_of_blobs};
-use crate::blobs::{
-    BlobContext, BlobList, BlobStore, BlobTombstones, Holding, ValueReply, ValueRequest,
-};
+use crate::blobs::{BlobContext, BlobStore, BlobTombstones, Holding, ValueReply, ValueRequest};
 use crate::error::{At, StoreError};
 use crate::files::checksum::PIECE_BYTES;
 use crate::rows::rocks::scan::replaced_blobs;
 
-/// Is told the size of each piece that is copied, or was there already.
+/// Is told the size of each piece that is copied.
 type OnBytes<'a> = &'a mut (dyn FnMut(usize) + Send);
-
-/// Copies the files of `backup` that `incoming` lacks.
-pub(crate) fn copy_files(
-    backup: &Backup,
-    incoming: &Incoming,
-    on_bytes: OnBytes<'_>,
-) -> Result<(), StoreError> {
-    for (number, info) in backup.listing().files.iter().enumerate() {
-        if incoming.missing().binary_search(&number).is_err() {
-            on_bytes(info.size as usize);
-            continue;
-        }
-        let (mut from, mut to) = (backup.open(info)?, incoming.create(number)?);
-        while let Some(piece) = from.next_piece()? {
-            to.write(piece)?;
-            on_bytes(piece.len());
-        }
-        to.finish()?;
-    }
-    Ok(())
-}
 
 /// A backup that answers as a member would.
 pub(crate) struct BackupDonor<'a> {
@@ -64,26 +38,19 @@ pub(crate) struct BackupDonor<'a> {
 }
 
 impl<'a> BackupDonor<'a> {
-    /// Returns `None` unless much of `backup` is garbage.
-    pub fn if_needed(
-        backup: &'a Backup,
-        on_bytes: OnBytes<'a>,
-    ) -> Result<Option<Self>, StoreError> {
-        let path = backup.path();
-        if !BlobList::read(&RealDisk, path).is_ok_and(|list| list.has_much_garbage()) {
-            return Ok(None);
-        }
-        let mut checkpoint = backup.listing().clone();
+    pub fn open(backup: &'a Backup, on_bytes: OnBytes<'a>) -> Result<Self, StoreError> {
+        let (path, mut checkpoint) = (backup.path(), backup.listing().clone());
         checkpoint.files.retain(|file| !is_of_blobs(&file.name));
         backup.verify_small_files()?;
-        Ok(Some(Self {
+        let context = BlobContext::of_stopped(backup.disk(), path);
+        Ok(Self {
             backup,
             checkpoint,
             rows: backup.rows()?,
-            values: BlobStore::of_backup(path, Arc::new(BlobContext::of_stopped(path)))?,
+            values: BlobStore::of_backup(path, Arc::new(context))?,
             on_bytes: Mutex::new(on_bytes),
             failure: Mutex::new(None),
-        }))
+        })
     }
 
     /// Why it could not answer a request. A fetch knows only the words of that.

@@ -34,7 +34,7 @@ impl Growth {
 fn bytes_under(path: &Path) -> u64 {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
-        Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+        Err(_) => fs::symlink_metadata(path).map_or(0, |file| file.len()),
     }
 }
 

@@ -61,7 +61,8 @@ pub(super) fn rewrite(
     if state.records.gaps() != state.gaps {
         return Err(StoreError::damaged(state.records().path(), "it does not read the same twice"));
     }
-    ReadOnlyDatabase::open(target, &config, &cache)?.check_rows_have_values().map(|()| version)
+    let database = ReadOnlyDatabase::open((state.context.disk().clone(), target), &config, &cache)?;
+    database.check_rows_have_values().map(|()| version)
 }
 
 struct Rewrite<'a> {

@@ -328,7 +328,7 @@ fn a_backup_from_another_node_than_its_bases_copies_only_new_values_and_leaves_t
 
     fs::remove_dir_all(base.path()).unwrap();
     let store = cluster.nodes[0].store();
-    assert_eq!(store.install(crate::tests::checkpoint::receive(&backup, &store)), Ok(true));
+    store.restore(&backup, &mut drop).unwrap();
     assert_eq!(cluster.ledger.lock().assert_prefix(&store), KEYS as u64 * 3 / 2);
     cluster.assert_nothing_leaks(0..1);
 }

@@ -6,7 +6,7 @@ use super::super::*;
 use super::{KEYS, Run};
 use crate::blobs::{BlobContext, BlobStore};
 use crate::rows::rocks::layout::ROW;
-use crate::tests::checkpoint::{back_up, receive};
+use crate::tests::checkpoint::back_up;
 use crate::tests::{open, records_of};
 use crate::{ReadableState, replace_state};
 
@@ -186,7 +186,8 @@ impl Run {
         fork.run(&put(key.clone(), other)).unwrap();
 
         self.stop(node);
-        let context = Arc::new(BlobContext::of_stopped(&database));
+        let context =
+            Arc::new(BlobContext::of_stopped(Arc::new(tidemark_disk::RealDisk), &database));
         BlobStore::of_backup(&database, context).unwrap().downgrade();
         it.corrupt(&value);
         it.is_cut_off.store(true, SeqCst);
@@ -202,7 +203,7 @@ impl Run {
             let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
             let backup = Store::back_up(&*it.store(), plan, Some(&base), dirs[0].path()).unwrap();
             let restored = open(dirs[1].path());
-            assert_eq!(restored.install(receive(&backup, &restored)), Ok(true));
+            restored.restore(&backup, &mut drop).unwrap();
             get(&restored.view(), &key).map(|found| found.unwrap().value)
         };
         assert!(read_from_a_backup().is_err(), "a backup has a value that nothing vouches for");

@@ -1,12 +1,13 @@
 //! Random histories of real stores, checked against the serial model. They must catch every mutant of the store.
 //!
 //! Nodes apply, take snapshots, collect garbage, hold views, crash and fetch each other's states in any order.
-//! Between those steps come the `accidents`, each of which damages something and sees it healed.
+//! Between those steps come the `accidents`, each of which damages something and sees it healed, and the `backups`.
 //!
 //! A seed fixes the choices, but not the order of the stores' own threads. `STORE_SEEDS=1000` runs more seeds,
 //! and `STORE_FIRST_SEED` says where they begin.
 
 mod accidents;
+mod backups;
 #[cfg(feature = "mutants")]
 mod mutants;
 
@@ -18,6 +19,7 @@ use crate::tests::history::{assert_exact, raise_floor};
 
 const SEEDS: u64 = 8;
 const STEPS: usize = 250;
+const STEPS_PER_BACKUP: usize = 25;
 /// So few that most values are soon garbage.
 const KEYS: usize = 40;
 
@@ -25,6 +27,7 @@ struct Run {
     /// This comes first, so that no view outlasts its store.
     views: Mutex<[Option<StoreView>; NODES]>,
     cluster: Cluster,
+    shelf: Mutex<backups::Shelf>,
 }
 
 impl Run {
@@ -175,12 +178,21 @@ impl Run {
 }
 
 fn run_seed(seed: u64, history: Duration) {
-    let run = Run { views: Mutex::default(), cluster: Cluster::with_history(seed, history) };
+    let run = Run {
+        views: Mutex::default(),
+        cluster: Cluster::with_history(seed, history),
+        shelf: Mutex::default(),
+    };
     // These keep the keys out of the block that a start has to read.
     for number in 0..100 {
         run.cluster.ledger.lock().run(&put(format!("padding{number}"), vec![0; 100])).unwrap();
     }
-    (0..STEPS).for_each(|_| run.take_step());
+    for step in 1..=STEPS {
+        run.take_step();
+        if step % STEPS_PER_BACKUP == 0 {
+            run.back_up_and_restore();
+        }
+    }
     (0..NODES).for_each(|node| run.crash(node));
     (0..NODES).for_each(|node| run.store(node).abandon_transfer().unwrap());
     (0..NODES).for_each(|node| raise_floor(&run.store(node), Index(u64::MAX)));
