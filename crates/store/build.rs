@@ -1,9 +1,10 @@
-//! Compiles the C++ that defines a rate limiter, a checksum, a table property, a memtable, the ends of blocks
-//! and reads that do not wait. RocksDB's C API can do none of those.
+//! Compiles the C++ that extends RocksDB where its C API cannot. Each file is explained by the Rust module beside it.
 
 fn main() {
-    const SOURCES: [&str; 6] = [
+    const SOURCES: [&str; 8] = [
+        "src/rows/rocks/cache.cc",
         "src/rows/rocks/file_checksum.cc",
+        "src/rows/rocks/filters.cc",
         "src/rows/rocks/handover.cc",
         "src/rows/rocks/label.cc",
         "src/rows/rocks/long_keys.cc",

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
-use tidemark_server::workers::headroom::resident_bytes;
+use tidemark_server::workers::headroom::counted_bytes;
 
 /// Most of what a node allocates is freed on another thread, which glibc's allocator does slowly.
 /// It replaces `malloc` too, so that what RocksDB has freed can be used again, and given back.
@@ -82,7 +82,7 @@ impl Purger {
             self.idle_for >= IDLE_PERIOD
         } else {
             self.idle_for = Duration::ZERO;
-            resident_bytes().is_some_and(|bytes| bytes > self.limit_bytes / 4 * 3)
+            counted_bytes().is_some_and(|bytes| bytes > self.limit_bytes / 4 * 3)
         };
         if is_due {
             mimalloc::collect(true);
@@ -110,13 +110,13 @@ mod tests {
     #[test]
     fn freed_memory_is_kept_while_busy_unless_the_limit_is_near() {
         tune_process();
-        let before = resident_bytes().unwrap();
+        let before = counted_bytes().unwrap();
         let kept_mib = |limit_bytes, cores| {
             drop(black_box(vec![vec![1_u8; 64 << 10]; 2048]));
             let mut purger = Purger { limit_bytes, idle_for: Duration::ZERO };
             // As in a node, it is not the thread that used the memory that gives it back.
             thread::spawn(move || (0..30).for_each(|_| purger.check(cores))).join().unwrap();
-            resident_bytes().unwrap().saturating_sub(before) >> 20
+            counted_bytes().unwrap().saturating_sub(before) >> 20
         };
         let near = before + (128 << 20);
         let kept = [kept_mib(1 << 40, 0.1), kept_mib(1 << 40, 0.01), kept_mib(near, 0.1)];

@@ -17,14 +17,15 @@ use crate::error::{At, StoreError};
 use crate::files::checksum::crc32c;
 use crate::files::directory::StateDirectory;
 use crate::format::write_format_file;
-use crate::rows::rocks::Rocks;
 use crate::rows::rocks::layout::{BACKFILL_KEY, Batch, ROW, encode_row, put_row_key};
 use crate::rows::rocks::options::{block_cache, write_options};
+use crate::rows::rocks::{Rocks, filters};
 
 /// A computed state that is being built.
 pub struct ComputedState {
     rocks: Rocks,
-    options: Options,
+    /// For the tables of the upper levels, and for those of the bottom one.
+    options: [Options; 2],
     /// The checksum of every `.values` file.
     values_crc: u32,
 }
@@ -91,8 +92,10 @@ impl ComputedState {
         write_format_file(path, tidemark_formats::ClusterVersion::OLDEST)?;
         let cache = block_cache(&config);
         let database = create_empty(&directory, &config, &cache)?.path;
-        let options = write_options(&config, &cache).at(path)?;
-        let rocks = Rocks::open(&database, options.clone(), Box::new(|_| Ok(())))?;
+        let options = || write_options(&config, &cache).at(path);
+        let rocks = Rocks::open(&database, options()?, Box::new(|_| Ok(())))?;
+        let mut options = [options()?, options()?];
+        filters::add_to(&mut options[0], false);
         rocks.pause_compactions(true);
         Ok(Self { rocks, options, values_crc: crc32c(&vec![0; Self::FILE_BYTES as usize]) })
     }
@@ -108,8 +111,12 @@ impl ComputedState {
     }
 
     /// Begins a table at `path`, which is on the state's file system.
-    pub fn table_writer<'a>(&'a self, path: &'a Path) -> Result<TableWriter<'a>, StoreError> {
-        let mut writer = SstFileWriter::create(&self.options);
+    pub fn table_writer<'a>(
+        &'a self,
+        path: &'a Path,
+        is_at_bottom: bool,
+    ) -> Result<TableWriter<'a>, StoreError> {
+        let mut writer = SstFileWriter::create(&self.options[usize::from(is_at_bottom)]);
         writer.open(path).at(path)?;
         Ok(TableWriter { writer, path })
     }

@@ -37,8 +37,8 @@ pub(crate) struct Backlog {
 /// What the state may use.
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
-    /// The memory for memtables, buffered blobs and the block cache. Indexes and filters are kept in
-    /// that cache, so the limit holds for a state of any size. It does not include the page cache.
+    /// The memory for memtables, buffered blobs and the block cache. Indexes and filters are kept in that cache,
+    /// so the limit holds for a state of any size, unless the cache is [resized](crate::BlockCache). It does not include the page cache.
     pub memory_bytes: usize,
     /// How many files are kept open. A read of any other file has to open it first.
     pub open_files_max: usize,

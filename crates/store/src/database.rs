@@ -21,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rust_rocksdb::{Cache, DB};
+use rust_rocksdb::DB;
 use tidemark_disk::{Disk, RealDisk};
 use tidemark_formats::ClusterVersion;
 use tidemark_kv::{COMPACTED_KEY, Membership, Progress, Row, Table, ValueId, compacted_in};
@@ -48,6 +48,7 @@ use crate::migration::settle_pruning;
 use crate::parallel::both;
 use crate::rows::deletion_room::DeletionRoom;
 use crate::rows::holes::Holes;
+use crate::rows::rocks::Cache;
 use crate::rows::rocks::layout;
 use crate::rows::rocks::layout::Batch;
 use crate::rows::rocks::undo::Expiry;
@@ -140,6 +141,7 @@ impl DatabaseFactory {
             sweep_at: applied.0.into(),
             backfill_at,
             warmed_at: Mutex::default(),
+            index_bytes: Mutex::default(),
             compacted_through: 0.into(),
             holes: Mutex::default(),
             deletion_room: DeletionRoom::default(),
@@ -272,6 +274,8 @@ pub(crate) struct Database {
     backfill_at: Mutex<Option<Instant>>,
     /// When the filters and indexes were last [read](warming).
     warmed_at: Mutex<Option<Instant>>,
+    /// Their size at that time.
+    index_bytes: Mutex<Option<u64>>,
     /// This comes last, so that it is released after RocksDB has closed.
     _lock: Lock,
 }
@@ -387,9 +391,22 @@ impl Database {
 
     /// One run of the warmer's thread.
     pub fn warm(&self) {
-        let bytes =
-            warming::warm(&self.rocks, &self.blobs.context().config, &|| !self.blobs.is_closed());
+        let config = &self.blobs.context().config;
+        // Writes wait for whatever the first run has yet to read, so that one is not paced.
+        let is_paced = self.index_bytes.lock().is_some();
+        let bytes = warming::warm(&self.rocks, config, &|len| {
+            if is_paced {
+                config.scheduler.take(Class::Tables, len);
+            }
+            !self.blobs.is_closed()
+        });
         tracing::debug!(bytes, "read the tables' filters and indexes");
+        *self.index_bytes.lock() = bytes;
+    }
+
+    /// About the size of the filters and indexes, if the tables take `table_bytes`.
+    pub fn index_bytes(&self, table_bytes: u64) -> u64 {
+        self.index_bytes.lock().unwrap_or_else(|| warming::guess_index_bytes(table_bytes))
     }
 
     /// One run of the counter's thread.

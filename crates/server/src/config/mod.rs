@@ -73,6 +73,8 @@ pub struct Config {
     pub disk_reserve_bytes: Option<u64>,
     /// `--memory-limit`, even if a test has given the caches and queues less.
     pub resident_bytes_max: u64,
+    /// What that may grow to for the filters and indexes of a large state, which it does only if it was not given.
+    pub grown_resident_bytes_max: u64,
     /// What all caches and queues together may hold.
     pub memory_limit_bytes: u64,
     /// The same, less the room that a small limit must leave for costly calls. It sizes the state's
@@ -200,8 +202,8 @@ impl Config {
             Address { host: source.host.clone(), port: listen_client.port }
         });
         let bytes = |size: Option<ByteSize>, default| size.map_or(default, |size| size.as_u64());
-        let memory::Limit { bytes: limit_bytes, warning: memory_warning } =
-            memory::Limit::choose(given.memory_limit, cgroup_bytes)?;
+        let memory::Limit { bytes: limit_bytes, grown_bytes_max, warning: memory_warning } =
+            memory::Limit::choose(given.memory_limit, cgroup_bytes, memory::machine_bytes())?;
         let memory_limit_bytes = bytes(given.buffer_memory, limit_bytes);
         require!(
             given.memory_limit.is_none() || memory_limit_bytes <= limit_bytes,
@@ -232,6 +234,7 @@ impl Config {
             auto_compaction_retention: given.auto_compaction_retention.filter(|it| !it.is_zero()),
             disk_reserve_bytes: given.disk_reserve.map(|size| size.as_u64()),
             resident_bytes_max: limit_bytes.max(memory_limit_bytes),
+            grown_resident_bytes_max: grown_bytes_max.max(memory_limit_bytes),
             memory_limit_bytes,
             cache_limit_bytes,
             memory_warning,

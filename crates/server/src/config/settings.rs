@@ -81,7 +81,7 @@ pub struct Settings {
     #[arg(long, env = "TIDEMARK_DISK_RESERVE", value_name = "SIZE")]
     pub disk_reserve: Option<ByteSize>,
     /// The most memory that the node takes, from 256MiB; a small one means few threads [default: 2GiB,
-    /// or 3/4 of the cgroup's limit if that is less]
+    /// or 3/4 of the cgroup's limit if that is less; a large state raises it, up to 1/4 of the memory]
     #[arg(long, env = "TIDEMARK_MEMORY_LIMIT", value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
     // Off by default, because it limits nothing. It gains queues and caches that fill within

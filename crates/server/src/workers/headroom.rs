@@ -3,8 +3,12 @@
 //! Each part has its own bound, but those add up to more than the limit. A costly call takes tens of MiB for a moment,
 //! and a long one keeps old memtables alive. So two parts go by the memory that the process really has: the state's
 //! cache shrinks as the limit comes near, and costly calls wait for room.
+//!
+//! That cache also grows beyond its share, to hold the filters and indexes of a large state. A limit that the operator
+//! has not given grows with it.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -30,6 +34,12 @@ const CACHE_SHARE_MIN: f64 = 1.0 / 8.0;
 /// It regains this much at each look, and so all in about six seconds.
 const CACHE_SHARE_STEP: f64 = 1.0 / 256.0;
 
+/// What a node takes at its peak rate besides the cache, however large its limit is.
+const BUSY_NODE_BYTES: u64 = 1152 << 20;
+
+/// Like the memory that it is measured against, it belongs to the process.
+static LIMIT_GROWTH_BYTES: AtomicU64 = AtomicU64::new(0);
+
 /// The memory that this process has. Without `/proc`, that is unknown.
 pub fn resident_bytes() -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
@@ -37,23 +47,40 @@ pub fn resident_bytes() -> Option<u64> {
     Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
 }
 
+/// The same, less what the default limit has grown by. Compare this with the limit in [`Config`].
+pub fn counted_bytes() -> Option<u64> {
+    Some(resident_bytes()?.saturating_sub(LIMIT_GROWTH_BYTES.load(Relaxed)))
+}
+
 /// Keeps sizing the cache.
-async fn yield_cache(limit_bytes: u64, mut cache: BlockCache) {
+async fn size_cache(limit_bytes: u64, grown_bytes_max: u64, cache: BlockCache) {
     let mut share = 1.0;
     loop {
-        let resident_bytes = resident_bytes().unwrap_or(0);
-        share = next_cache_share(share, resident_bytes, limit_bytes);
-        cache.set_share(share);
-        let is_far = resident_bytes < limit_bytes / 2 && share >= 1.0;
+        let (full_bytes, growth_bytes) =
+            grown_sizes((cache.usual_bytes(), cache.wanted_bytes()), limit_bytes, grown_bytes_max);
+        LIMIT_GROWTH_BYTES.store(growth_bytes, Relaxed);
+        let counted_bytes = counted_bytes().unwrap_or(0);
+        share = next_cache_share((share, full_bytes), counted_bytes, limit_bytes);
+        cache.resize((full_bytes as f64 * share) as u64);
+        let is_far = counted_bytes < limit_bytes / 2 && share >= 1.0;
         tokio::time::sleep(if is_far { FAR_PAUSE } else { NEAR_PAUSE }).await;
     }
 }
 
-/// Freed memory goes back to the system from three quarters of the limit on. The cache yields only if that is not enough.
-fn next_cache_share(share: f64, resident_bytes: u64, limit_bytes: u64) -> f64 {
+/// The size of the cache while memory is plentiful, and what the limit grows by for that.
+fn grown_sizes((usual, wanted): (u64, u64), limit_bytes: u64, grown_bytes_max: u64) -> (u64, u64) {
+    let full = wanted.min((grown_bytes_max / 4 * 3).saturating_sub(BUSY_NODE_BYTES)).max(usual);
+    (full, ((full - usual) / 3 * 4).min(grown_bytes_max - limit_bytes))
+}
+
+/// Freed memory goes back to the system from three quarters of the limit on. The cache yields only if that is not enough,
+/// and no more than the excess at a time, since each filter that it loses costs a read.
+fn next_cache_share((share, full_bytes): (f64, u64), resident_bytes: u64, limit_bytes: u64) -> f64 {
+    let easy_bytes = limit_bytes / 4 * 3;
     if resident_bytes > limit_bytes / 5 * 4 {
-        (share / 2.0).max(CACHE_SHARE_MIN)
-    } else if resident_bytes < limit_bytes / 4 * 3 {
+        let excess = (resident_bytes - easy_bytes) as f64 / full_bytes as f64;
+        (share - excess).max(share / 2.0).max(CACHE_SHARE_MIN)
+    } else if resident_bytes < easy_bytes {
         (share + CACHE_SHARE_STEP).min(1.0)
     } else {
         share
@@ -81,14 +108,18 @@ pub(crate) struct Job<'a> {
 impl Headroom {
     /// Also starts to size the cache, on `background`.
     pub fn start(config: &Config, cache: BlockCache, background: &Handle) -> Self {
-        background.spawn(yield_cache(config.resident_bytes_max, cache));
+        background.spawn(size_cache(
+            config.resident_bytes_max,
+            config.grown_resident_bytes_max,
+            cache,
+        ));
         Self::new(config.resident_bytes_max)
     }
 
     fn new(limit_bytes: u64) -> Self {
         Self {
             limit_bytes,
-            resident_bytes,
+            resident_bytes: counted_bytes,
             jobs: Mutex::default(),
             first_in_line: Mutex::default(),
         }
@@ -183,9 +214,27 @@ mod tests {
     }
 
     #[test]
+    fn the_cache_grows_for_filters_within_the_limit_and_a_default_limit_grows_with_it() {
+        let mib = |usual, wanted, limit, grown_max| {
+            let sizes = grown_sizes((usual * MIB, wanted * MIB), limit * MIB, grown_max * MIB);
+            (sizes.0 / MIB, sizes.1 / MIB)
+        };
+        assert_eq!(mib(371, 371, 2048, 16_384), (371, 0));
+        assert_eq!(mib(371, 1871, 2048, 16_384), (1871, 2000));
+        assert_eq!(mib(371, 9000, 2048, 4096), (1920, 2048));
+        assert_eq!(mib(1190, 9000, 4096, 4096), (1920, 0));
+        assert_eq!(mib(10, 9000, 256, 256), (10, 0));
+    }
+
+    #[test]
+    fn a_large_cache_gives_up_only_the_excess() {
+        assert!((next_cache_share((1.0, 50), 85, 100) - 0.8).abs() < 1e-9);
+    }
+
+    #[test]
     fn the_cache_shrinks_quickly_near_the_limit_and_regains_all_of_its_size() {
         let after = |looks, share, resident| {
-            (0..looks).fold(share, |share, _| next_cache_share(share, resident, 100))
+            (0..looks).fold(share, |share, _| next_cache_share((share, 10), resident, 100))
         };
         assert!(after(1000, 1.0, 80) >= 1.0);
         assert!((0.1..0.2).contains(&after(3, 1.0, 81)) && after(1000, 1.0, 99) > 0.1);

@@ -1,24 +1,44 @@
-//! Lets a node take memory back from the cache of its tables' blocks.
+//! Lets a node size the cache of its tables' blocks.
 
-use rust_rocksdb::Cache;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::config::StoreConfig;
+use crate::rows::rocks::Cache;
+use crate::rows::rocks::options::block_cache_bytes;
 
 /// A handle on a store's cache. It keeps no file open.
+#[derive(Clone)]
 pub struct BlockCache {
     cache: Cache,
-    full_bytes: usize,
-    bytes: usize,
+    usual_bytes: u64,
+    index_bytes: Arc<AtomicU64>,
 }
 
 impl BlockCache {
-    pub(crate) fn new(cache: Cache, full_bytes: usize) -> Self {
-        Self { cache, full_bytes, bytes: full_bytes }
+    pub(crate) fn new(cache: Cache, config: &StoreConfig) -> Self {
+        Self { cache, usual_bytes: block_cache_bytes(config) as u64, index_bytes: Arc::default() }
     }
 
-    /// Gives the cache this share of its configured size, and frees at once what no longer fits.
-    pub fn set_share(&mut self, share: f64) {
-        let bytes = (self.full_bytes as f64 * share) as usize;
-        if std::mem::replace(&mut self.bytes, bytes) != bytes {
-            self.cache.set_capacity(bytes);
+    /// Notes the size of all filters and indexes.
+    pub(crate) fn note_index_bytes(&self, bytes: u64) {
+        self.index_bytes.store(bytes, Relaxed);
+    }
+
+    /// Its share of the store's memory, which is its size at first.
+    pub fn usual_bytes(&self) -> u64 {
+        self.usual_bytes
+    }
+
+    /// The size at which it holds all filters and indexes, with a quarter more for its own records and for rows.
+    pub fn wanted_bytes(&self) -> u64 {
+        self.usual_bytes.max(self.index_bytes.load(Relaxed) / 4 * 5)
+    }
+
+    /// Frees at once what no longer fits.
+    pub fn resize(&self, bytes: u64) {
+        if self.cache.capacity() as u64 != bytes {
+            self.cache.set_capacity(bytes as usize);
         }
     }
 }

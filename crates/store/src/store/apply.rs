@@ -173,6 +173,7 @@ impl Store {
             self.collector.request(&database);
         }
         let stats = before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);
+        self.block_cache.note_index_bytes(database.index_bytes(stats.table_bytes));
         if database.take_warming_turn(stats.table_bytes) {
             self.warmer.request(&database);
         }

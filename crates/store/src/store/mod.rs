@@ -32,7 +32,6 @@ use crate::files::directory::StateDirectory;
 use crate::repair::scrub::Scrub;
 use crate::rows::block_cache::BlockCache;
 use crate::rows::rocks::layout::Batch;
-use crate::rows::rocks::options::block_cache_bytes;
 use crate::transfer::{Checkpoints, StateReceiver};
 
 /// A node's state. One thread applies, installs and polls. Any thread may read.
@@ -57,6 +56,7 @@ pub struct Store {
     directory: StateDirectory,
     deleter: Arc<FileDeleter>,
     factory: DatabaseFactory,
+    block_cache: BlockCache,
     /// The [source](Self::source) of the database that was here at the open, unless that was empty.
     found_at_open: Option<u64>,
     is_own_membership: std::sync::OnceLock<reconcile::MembershipTest>,
@@ -114,9 +114,9 @@ impl Store {
         *self.stats.lock()
     }
 
-    /// The means to shrink the cache of blocks.
+    /// The means to resize the cache of blocks.
     pub fn block_cache(&self) -> BlockCache {
-        BlockCache::new(self.factory.cache.clone(), block_cache_bytes(&self.factory.context.config))
+        self.block_cache.clone()
     }
 
     fn database(&self) -> Arc<Database> {

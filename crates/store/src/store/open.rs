@@ -84,6 +84,7 @@ impl Store {
             receiver: StateReceiver::new(directory.clone(), deleter.clone()),
             directory,
             deleter,
+            block_cache: crate::BlockCache::new(factory.cache.clone(), &factory.context.config),
             factory,
             unread_at_open: None,
             unopened: OnceLock::new(),

@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
-use super::{Serial, files_named, put};
+use tidemark_disk::{OnMiss, without_waiting};
+use tidemark_log::Index;
+
+use super::{Serial, files_named, open, put};
+use crate::rows::rocks::layout::Batch;
 use crate::rows::warming;
 use crate::{Store, StoreConfig};
 
@@ -34,16 +38,44 @@ fn tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_are_warmed(
     database.rocks.compact_all();
     assert_eq!(database.table_names().unwrap().len(), 1);
 
-    let bytes = warming::warm(&database.rocks, &config, &|| true);
-    // The filter alone has 10 bits for each key.
-    assert!((50_000..store.stats().table_bytes / 20).contains(&bytes), "{bytes} bytes");
+    let bytes = warming::warm(&database.rocks, &config, &|_| true).unwrap();
+    // The filter alone has 7 bits for each key.
+    assert!((35_000..store.stats().table_bytes / 20).contains(&bytes), "{bytes} bytes");
     // The store may still be deleting those that were compacted.
     for table in files_named(database.path(), ".sst") {
         _ = std::fs::remove_file(table);
     }
     assert!(files_named(database.path(), ".sst").is_empty());
-    assert_eq!(warming::warm(&database.rocks, &config, &|| true), 0);
+    assert_eq!(warming::warm(&database.rocks, &config, &|_| true), Some(0));
     store.poll().unwrap();
+}
+
+#[test]
+fn under_one_new_key_in_a_hundred_needs_the_disk_even_after_all_old_rows_have_been_read() {
+    const KEYS: u64 = 400_000;
+    let key = |number: u64| format!("k{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    let database = store.view().database().clone();
+    for first in (0..KEYS).step_by(1000) {
+        let mut batch = Batch::default();
+        (first..first + 1000).for_each(|it| batch.record(key(it).as_bytes(), b"row"));
+        database.rocks.write(&batch, Index(0)).unwrap();
+    }
+    database.rocks.compact_all();
+    let index_bytes = warming::warm(&database.rocks, &StoreConfig::small(), &|_| true).unwrap();
+    assert!(index_bytes < KEYS * 5 / 4, "{index_bytes} bytes");
+    store.block_cache().resize(index_bytes * 3 / 2);
+
+    let rows = database.rocks.view();
+    // One row of most blocks, which are then not read again.
+    (0..KEYS).step_by(100).for_each(|it| assert!(rows.get(key(it).as_bytes()).unwrap().is_some()));
+    let is_missed = |it: &u64| {
+        let is_absent = || rows.get(key(*it).as_bytes()).map(|row| row.is_none());
+        without_waiting(OnMiss::GiveUp, is_absent).and_then(Result::ok) != Some(true)
+    };
+    let misses = (KEYS..2 * KEYS).filter(is_missed).count() as u64;
+    assert!((1..KEYS / 100).contains(&misses), "{misses} misses");
 }
 
 #[test]

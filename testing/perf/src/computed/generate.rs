@@ -74,7 +74,7 @@ impl<'a> Generator<'a> {
         let tables: Vec<_> = files.chunks(FILES_PER_TABLE_OF_TOMBSTONES).collect();
         in_parallel(tables.len() as u64, |table| {
             let path = self.path.join(format!("tombstones-{table}"));
-            let mut writer = self.state.table_writer(&path)?;
+            let mut writer = self.state.table_writer(&path, true)?;
             for &file in tables[table as usize] {
                 let blobs = (0..shape.slots_in(file)).map(|slot| shape.slot(file, slot));
                 blobs
@@ -98,7 +98,7 @@ impl<'a> Generator<'a> {
     fn add_table(&self, level: usize, places: Range<u32>) -> Result<(u64, Blocks)> {
         let (shape, numbers) = (self.shape, self.shape.levels[level].clone());
         let path = self.path.join(format!("rows-{level}-{}", places.start));
-        let (mut writer, mut written) = (self.state.table_writer(&path)?, Ok(()));
+        let (mut writer, mut written) = (self.state.table_writer(&path, level == 0)?, Ok(()));
         shape.rows(&numbers, places.clone(), |place, record| {
             if written.is_ok() {
                 written = writer.put(record);

@@ -5,12 +5,14 @@
 //! Each batch includes the position of its last entry, and memtables are flushed in order. Whatever survives a
 //! crash is therefore the state at some index, and says which. We call that a *snapshot*.
 
+mod cache;
 mod contents;
 mod counted;
 mod counts;
 mod events;
 mod file_checksum;
 mod files;
+pub(crate) mod filters;
 mod handover;
 mod instance;
 mod label;
@@ -32,6 +34,7 @@ mod unwaiting;
 mod view;
 mod write_hook;
 
+pub(crate) use self::cache::Cache;
 pub(crate) use self::counted::CountedView;
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};
 pub(crate) use self::instance::Rocks;

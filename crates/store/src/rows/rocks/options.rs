@@ -4,12 +4,12 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, Env,
-    LogLevel, Options,
+    BlockBasedIndexType, BlockBasedOptions, ChecksumType, DB, DBCompressionType, Env, LogLevel,
+    Options,
 };
 use tidemark_scheduler::Class;
 
-use super::{file_checksum, long_keys, unwaiting, write_hook};
+use super::{Cache, file_checksum, filters, long_keys, unwaiting, write_hook};
 use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
 use crate::error::{At, StoreError};
 
@@ -20,10 +20,14 @@ const TABLE_FORMAT_VERSION: i32 = 7;
 const WRITE_PIECE_BYTES: u64 = 64 << 10;
 /// The size of the hash that each record has in the block cache. It is never stored.
 const CACHED_RECORD_CHECK_BYTES: u8 = 2;
+/// A piece of a filter has nine tenths of this size, and so just fills an allocation of 4 KiB.
+const INDEX_PIECE_BYTES: usize = 4500;
+/// RocksDB goes on removing a deleted table's blocks from the cache while about one in so many is there.
+const UNCACHE_AGGRESSIVENESS: u32 = 300;
 /// Level 0 is compacted once it has this many files.
 const LEVEL_0_FILES_MERGED: u64 = 8;
 
-/// The block cache gets the memory that memtables and buffered blobs leave, less a fifth of the
+/// The block cache usually gets the memory that memtables and buffered blobs leave, less a fifth of the
 /// total for open files and compactions.
 pub(crate) fn block_cache_bytes(config: &StoreConfig) -> usize {
     let others =
@@ -32,7 +36,7 @@ pub(crate) fn block_cache_bytes(config: &StoreConfig) -> usize {
 }
 
 pub(crate) fn block_cache(config: &StoreConfig) -> Cache {
-    Cache::new_lru_cache(block_cache_bytes(config))
+    Cache::new(block_cache_bytes(config))
 }
 
 /// Every open goes through this. Only an open starts RocksDB's threads, and RocksDB aborts the process if it is
@@ -56,10 +60,9 @@ pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
     let mut table = BlockBasedOptions::default();
     table.set_format_version(TABLE_FORMAT_VERSION);
     table.set_checksum_type(ChecksumType::XXH3);
-    table.set_block_cache(cache);
     table.set_block_size(4 * KIB);
-    table.set_bloom_filter(10.0, false);
-    // Filters and indexes are partitioned and cached. For 2 TB, whole ones would take gigabytes.
+    // Filters and indexes are partitioned and cached, so a node whose cache is too small for them reads only a piece.
+    table.set_metadata_block_size(INDEX_PIECE_BYTES);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);
     table.set_cache_index_and_filter_blocks(true);
@@ -69,7 +72,11 @@ pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
 
     let mut options = Options::default();
     options.set_block_based_table_factory(&table);
+    cache.add_to(&mut options);
+    filters::add_to(&mut options, true);
     unwaiting::add_to(&mut options);
+    // A follower looks nothing up. Its cache would keep the filters of deleted tables, and drop the older ones that are alive.
+    options.set_uncache_aggressiveness(UNCACHE_AGGRESSIVENESS);
     options.set_paranoid_checks(true);
     // A block's checksum is verified only as it enters the cache, where it may stay for months.
     options.set_block_protection_bytes_per_key(CACHED_RECORD_CHECK_BYTES);
