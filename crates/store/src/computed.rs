@@ -48,10 +48,7 @@ impl TableRecord {
         self.key.clear();
         self.value.clear();
         put_row_key(Table::Keys, key, &mut self.key);
-        encode_row(
-            &Content { meta, blob_check: Some(id.check_of(&value)), value },
-            &mut self.value,
-        );
+        encode_row(&Content { meta, blob_check: Some(blob.check()), value }, &mut self.value);
     }
 }
 

@@ -7,6 +7,7 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::list::{BlobList, BlobRecord, FileSum};
+use super::zero_hash::check_of_zeroes;
 use crate::error::StoreError;
 use crate::files::checksum::crc32c;
 use crate::slot::{SLOT_BYTES, Slot};
@@ -38,9 +39,13 @@ impl ZeroBlob {
         &ZEROES[..self.len as usize]
     }
 
+    pub(crate) fn check(self) -> u64 {
+        check_of_zeroes(self.id(), self.value())
+    }
+
     /// Appends its part of a `.slots` file.
     pub fn put_slot(self, out: &mut Vec<u8>) {
-        Slot::new(self.id(), self.offset, self.value()).encode(out);
+        Slot::with_check(self.id(), self.offset, self.len, self.check()).encode(out);
     }
 }
 

@@ -66,6 +66,8 @@ mod tally;
 pub(crate) mod tests;
 mod tombstones;
 mod writer;
+#[cfg(feature = "computed")]
+mod zero_hash;
 
 pub(crate) use self::buffer::{BlobBuffer, is_blob};
 pub(crate) use self::census::{

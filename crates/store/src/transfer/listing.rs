@@ -22,7 +22,6 @@ use crate::error::StoreError;
 use crate::files::checksum::{FileInfo, crc32c};
 use crate::files::objects::is_blob_file;
 use crate::migration::{PRUNED_FILE, version_of_unversioned_backup};
-use crate::rows::rocks::Cache;
 use crate::varint::numbers;
 
 pub(super) const LISTING: &str = "LISTING";

@@ -19,6 +19,7 @@ const FILES_PER_FILE_WITH_TOMBSTONES: u64 = 24;
 const LEVEL_SHARES: [f64; 3] = [1.0, 0.096, 0.009];
 /// A level with fewer rows would be far below RocksDB's smallest.
 const LEVEL_ROWS_MIN: f64 = 5e6;
+const PLACES_AT_ONCE: usize = 256;
 /// A prime above any count, so that multiplying by it permutes the numbers below that count.
 const SCATTER: u64 = 2_654_435_761;
 
@@ -93,7 +94,10 @@ impl Shape {
 
     /// A file's live values are spread evenly over its layout.
     fn live_blob(&self, file: u64, rank: usize) -> ZeroBlob {
-        self.blob(file, rank * self.layout.len() / self.live_in(file))
+        self.blob(
+            file,
+            (rank as u32 * self.layout.len() as u32 / self.live_in(file) as u32) as usize,
+        )
     }
 
     fn blob(&self, file: u64, position: usize) -> ZeroBlob {
@@ -105,7 +109,14 @@ impl Shape {
     /// Keys with neighbouring numbers have their values in different files.
     fn blob_of_key(&self, number: u32) -> ZeroBlob {
         let rank = (u64::from(number) * SCATTER % u64::from(self.keys)) as u32;
-        let file = self.live_before.partition_point(|before| *before <= rank) - 1;
+        // Neighbouring files have unrelated ages, so this guess is off by a few at most.
+        let mut file = (u64::from(rank) * self.files() / u64::from(self.keys)) as usize;
+        while self.live_before[file] > rank {
+            file -= 1;
+        }
+        while self.live_before[file + 1] <= rank {
+            file += 1;
+        }
         self.live_blob(file as u64, (rank - self.live_before[file]) as usize)
     }
 
@@ -116,13 +127,21 @@ impl Shape {
         places: Range<u32>,
         mut visit: impl FnMut(u32, &TableRecord),
     ) {
-        let (mut name, mut record) = (Vec::new(), TableRecord::default());
-        for place in places {
-            let number = self.names.number_at(place);
-            if numbers.contains(&number) {
+        let (mut name, mut record) = (Vec::with_capacity(64), TableRecord::default());
+        // Each step is a loop of its own, without branches that depend on the key, so that their cache misses overlap.
+        let (mut keys, mut blobs) = ([(0, 0); PLACES_AT_ONCE], Vec::with_capacity(PLACES_AT_ONCE));
+        for first in places.clone().step_by(PLACES_AT_ONCE) {
+            let mut count = 0;
+            for place in first..places.end.min(first + PLACES_AT_ONCE as u32) {
+                let number = self.names.number_at(place);
+                keys[count] = (place, number);
+                count += usize::from(number.wrapping_sub(numbers.start) < numbers.len() as u32);
+            }
+            blobs.extend(keys[..count].iter().map(|(_, number)| self.blob_of_key(*number)));
+            for (&(place, number), blob) in keys.iter().zip(blobs.drain(..)) {
                 name.clear();
                 self.names.put_name(number, &mut name);
-                record.set_row(&name, self.blob_of_key(number));
+                record.set_row(&name, blob);
                 visit(place, &record);
             }
         }

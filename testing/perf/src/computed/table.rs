@@ -79,7 +79,7 @@ impl Blocks {
     pub fn fill(&self, shape: &Shape, offset: u64, buffer: &mut [u8]) {
         let wanted = offset as usize..offset as usize + buffer.len();
         let first = self.starts.partition_point(|it| u64::from(it.0) <= offset) - 1;
-        let mut block = Block::default();
+        let mut block = Block { bytes: Vec::with_capacity(2 * BLOCK_BYTES), ..Block::default() };
         for &[(start, place), (end, next_place)] in self.starts[first..].array_windows() {
             let part = wanted.start.max(start as usize)..wanted.end.min(end as usize);
             if part.is_empty() {

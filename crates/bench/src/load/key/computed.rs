@@ -28,6 +28,7 @@ impl ComputedKeys {
     }
 
     /// All places.
+    #[inline]
     pub fn places(self) -> Range<u32> {
         0..1 << self.bits
     }

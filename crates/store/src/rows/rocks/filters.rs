@@ -29,6 +29,6 @@ unsafe extern "C" {
 pub(crate) fn add_to(options: &mut Options, are_ingested_at_bottom: bool) {
     // SAFETY: the options are borrowed mutably, and no database uses their table factory yet.
     unsafe {
-        tidemark_set_filters(options.as_raw_ptr(), UPPER_BITS, BOTTOM_BITS, are_ingested_at_bottom)
+        tidemark_set_filters(options.as_raw_ptr(), UPPER_BITS, BOTTOM_BITS, are_ingested_at_bottom);
     }
 }
