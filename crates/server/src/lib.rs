@@ -43,7 +43,7 @@
 //! | `read-standby` | 1 | Does the jobs of a pool that the system refuses its first thread. |
 //! | `apply` | 1 | Applies batches of committed entries, starts snapshots, and installs a peer's checkpoint. |
 //! | `state-tables` | 0 or 1 | Takes each snapshot: waits for the log and the values, and has RocksDB write the memtable as a table. |
-//! | `state-warmer` | 0 or 1 | Reads the tables' filters and indexes into the page cache. |
+//! | `state-warmer` | 0 or 1 | Reads the tables' filters and indexes into memory, with five helpers the first time. |
 //! | `state-counter` | 0 or 1 | Splits the buckets by which keys are counted. |
 //! | `log-allocator`, `log-watchdog` | 1 each | Prepare and delete segments, and report a stalled disk. |
 //! | `state-blobs` | 1 | Writes blob files. |

@@ -56,7 +56,7 @@ use crate::rows::rocks::{
     Purpose, Rocks, TableFiles, check_tables, options, scan, snapshot_progress,
     versions_and_deletions_of,
 };
-use crate::rows::warming;
+use crate::rows::warming::Warming;
 
 /// All tables are compacted once this share of their rows are RocksDB's tombstones.
 const TOMBSTONE_SHARE_MIN: f64 = 0.02;
@@ -140,8 +140,7 @@ impl DatabaseFactory {
             wants_sweep: false.into(),
             sweep_at: applied.0.into(),
             backfill_at,
-            warmed_at: Mutex::default(),
-            index_bytes: Mutex::default(),
+            warming: Warming::default(),
             compacted_through: 0.into(),
             holes: Mutex::default(),
             deletion_room: DeletionRoom::default(),
@@ -272,10 +271,7 @@ pub(crate) struct Database {
     compacted_through: AtomicU64,
     /// When the [backfill] may take its next step, unless it has finished.
     backfill_at: Mutex<Option<Instant>>,
-    /// When the filters and indexes were last [read](warming).
-    warmed_at: Mutex<Option<Instant>>,
-    /// Their size at that time.
-    index_bytes: Mutex<Option<u64>>,
+    pub warming: Warming,
     /// This comes last, so that it is released after RocksDB has closed.
     _lock: Lock,
 }
@@ -376,37 +372,9 @@ impl Database {
             && self.rocks.undo_bytes() >= SWEPT_BYTES_MIN
     }
 
-    /// Whether the tables should be [warmed](warming) now. It says so once for each time. A tool has no use for that,
-    /// and nor has a state whose tables are small.
-    pub fn take_warming_turn(&self, table_bytes: u64) -> bool {
-        let mut at = self.warmed_at.lock();
-        let is_due = at.is_none_or(|at| at.elapsed() >= warming::INTERVAL)
-            && !self.blobs.context().is_of_backup()
-            && table_bytes > self.blobs.context().config.table_file_bytes();
-        if is_due {
-            *at = Some(Instant::now());
-        }
-        is_due
-    }
-
     /// One run of the warmer's thread.
     pub fn warm(&self) {
-        let config = &self.blobs.context().config;
-        // Writes wait for whatever the first run has yet to read, so that one is not paced.
-        let is_paced = self.index_bytes.lock().is_some();
-        let bytes = warming::warm(&self.rocks, config, &|len| {
-            if is_paced {
-                config.scheduler.take(Class::Tables, len);
-            }
-            !self.blobs.is_closed()
-        });
-        tracing::debug!(bytes, "read the tables' filters and indexes");
-        *self.index_bytes.lock() = bytes;
-    }
-
-    /// About the size of the filters and indexes, if the tables take `table_bytes`.
-    pub fn index_bytes(&self, table_bytes: u64) -> u64 {
-        self.index_bytes.lock().unwrap_or_else(|| warming::guess_index_bytes(table_bytes))
+        self.warming.run(&self.rocks, &self.blobs.context().config, &|| !self.blobs.is_closed());
     }
 
     /// One run of the counter's thread.

@@ -20,6 +20,8 @@ use crate::workers::space::SpaceMonitor;
 
 /// A wait is logged once it has outlasted an election, and then about every 30 seconds.
 const FIRST_WARNING_TICKS: u64 = 4 * ELECTION_TICKS;
+/// The node votes and answers meanwhile, but a full load should wait.
+const COLD: &str = "it is reading its tables' filters into memory, which takes some seconds";
 /// A status that is overdue by this much no longer shows that the node is ready.
 const STATUS_DELAY_MAX: Duration = Duration::from_millis(1500);
 const WARNING_INTERVAL_TICKS: u64 = 100 * ELECTION_TICKS;
@@ -208,6 +210,10 @@ impl StatusReporter {
             status.warnings.push(format!(
                 "it takes no entries until it has kept those of its old log, and tries that each second: {why}"
             ));
+        }
+
+        if status.ready && state.is_cold {
+            (status.ready, status.waiting) = (false, Some(COLD.to_owned()));
         }
 
         let waiting = status.waiting.clone();

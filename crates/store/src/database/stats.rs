@@ -44,6 +44,8 @@ pub struct StoreStats {
     pub deletion_space_bytes: u64,
     /// The size of all tables.
     pub table_bytes: u64,
+    /// Whether a large state has just been opened, and its filters and indexes are still being read.
+    pub is_cold: bool,
     /// Whether a full memtable will soon cause a snapshot, at a moment when that may cost more.
     pub memtable_filling: bool,
     /// The blobs of the entries up to this index are in files.

@@ -172,11 +172,15 @@ impl Store {
         {
             self.collector.request(&database);
         }
-        let stats = before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);
-        self.block_cache.note_index_bytes(database.index_bytes(stats.table_bytes));
-        if database.take_warming_turn(stats.table_bytes) {
+        let mut stats =
+            before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);
+        let (context, table_bytes) = (&self.factory.context, stats.table_bytes);
+        self.block_cache.note_index_bytes(database.warming.index_bytes(table_bytes));
+        // A tool has no use for warm tables.
+        if !context.is_of_backup() && database.warming.take_turn(table_bytes, &context.config) {
             self.warmer.request(&database);
         }
+        stats.is_cold = database.warming.is_cold(table_bytes, &context.config);
         if stats.have_files_changed_since(&before) {
             self.deleter.link_tables(database.path(), database.table_names()?);
         }

@@ -6,8 +6,9 @@ use tidemark_disk::{OnMiss, without_waiting};
 use tidemark_log::Index;
 
 use super::{Serial, files_named, open, put};
+use crate::database::Database;
 use crate::rows::rocks::layout::Batch;
-use crate::rows::warming;
+use crate::rows::warming::Warming;
 use crate::{Store, StoreConfig};
 
 /// A state whose tables take some 40 MB.
@@ -24,6 +25,24 @@ fn filled(path: &std::path::Path, config: &StoreConfig) -> Store {
     store
 }
 
+/// Returns the size of the filters and indexes.
+fn warm(database: &Database, config: &StoreConfig) -> u64 {
+    let warming = Warming::default();
+    warming.run(&database.rocks, config, &|| true);
+    warming.index_bytes(0)
+}
+
+#[test]
+fn only_a_large_state_is_cold_and_only_until_its_first_warming_has_ended() {
+    let (dir, config, warming) =
+        (tempfile::tempdir().unwrap(), StoreConfig::default(), Warming::default());
+    let are_cold = || [500 << 20, 2 << 30].map(|bytes| warming.is_cold(bytes, &config));
+    assert!(warming.take_turn(2 << 30, &config) && !warming.take_turn(2 << 30, &config));
+    assert_eq!(are_cold(), [false, true]);
+    warming.run(&open(dir.path()).view().database().rocks, &config, &|| true);
+    assert_eq!(are_cold(), [false, false]);
+}
+
 #[test]
 fn tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_are_warmed() {
     let (dir, config) =
@@ -38,7 +57,7 @@ fn tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_are_warmed(
     database.rocks.compact_all();
     assert_eq!(database.table_names().unwrap().len(), 1);
 
-    let bytes = warming::warm(&database.rocks, &config, &|_| true).unwrap();
+    let bytes = warm(&database, &config);
     // The filter alone has 7 bits for each key.
     assert!((35_000..store.stats().table_bytes / 20).contains(&bytes), "{bytes} bytes");
     // The store may still be deleting those that were compacted.
@@ -46,7 +65,7 @@ fn tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_are_warmed(
         _ = std::fs::remove_file(table);
     }
     assert!(files_named(database.path(), ".sst").is_empty());
-    assert_eq!(warming::warm(&database.rocks, &config, &|_| true), Some(0));
+    assert_eq!(warm(&database, &config), 0);
     store.poll().unwrap();
 }
 
@@ -63,7 +82,7 @@ fn under_one_new_key_in_a_hundred_needs_the_disk_even_after_all_old_rows_have_be
         database.rocks.write(&batch, Index(0)).unwrap();
     }
     database.rocks.compact_all();
-    let index_bytes = warming::warm(&database.rocks, &StoreConfig::small(), &|_| true).unwrap();
+    let index_bytes = warm(&database, &StoreConfig::small());
     assert!(index_bytes < KEYS * 5 / 4, "{index_bytes} bytes");
     store.block_cache().resize(index_bytes * 3 / 2);
 
