@@ -1,4 +1,4 @@
-.PHONY: request-fuzz entry-fuzz challenge-fuzz record-fuzz adapter-fuzz
+.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz adapter-fuzz
 
 FUZZ_SECONDS ?= 600
 
@@ -6,6 +6,10 @@ FUZZ_SECONDS ?= 600
 # `cargo install cargo-fuzz`.
 request-fuzz:
 	cd crates/server && cargo fuzz run --sanitizer none request -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
+
+# The bytes of a batched stream.
+batch-fuzz:
+	cd crates/server && cargo fuzz run --sanitizer none batch -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
 
 # The payloads of entries.
 entry-fuzz:

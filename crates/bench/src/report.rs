@@ -39,7 +39,7 @@ pub struct Report {
     pub wrong_answers: u64,
     /// Descriptions of the first few wrong answers.
     pub wrong_examples: Vec<String>,
-    /// The number of claims that found their slot taken, with those of the warm-up.
+    /// The number of claims that found their slot taken or the capacity sold out, with those of the warm-up.
     pub lost_claims: u64,
     /// The number of keys that were read and checked after the load.
     pub read_back: u64,

@@ -3,8 +3,8 @@
 //! A request is built, sent, received and checked on one thread, so that no hand-off between
 //! threads is part of its measured latency.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -39,6 +39,8 @@ struct Thread {
 /// Picks connections round robin among those that are up, as a stock client's load balancer does.
 pub(crate) struct Balancer {
     clients: Vec<Client>,
+    /// If it has any, they take the place of the clients.
+    streams: OnceLock<Vec<tidemark_client::Client>>,
     turn: AtomicUsize,
     /// Whether a new connection must serve a read before it gets its turns.
     checks_health: bool,
@@ -79,6 +81,34 @@ impl SenderPool {
         Ok(pool)
     }
 
+    /// Opens about so many batched streams. Each prefers another endpoint, if none leads.
+    pub(crate) fn connect_streams(
+        config: &tidemark_client::Config,
+        streams: usize,
+        threads: usize,
+    ) -> Result<Self> {
+        let pool = Self::start(&[], threads, false)?;
+        let opened = pool.spawn(|thread, balancer| {
+            let config = config.clone();
+            async move {
+                let open = |number: usize| {
+                    let mut own = config.clone();
+                    own.endpoints.rotate_left(number % config.endpoints.len());
+                    tidemark_client::Client::new(own)
+                };
+                let own = (thread..streams.max(threads)).step_by(threads).map(open).collect();
+                for stream in balancer.streams.get_or_init(|| own) {
+                    stream
+                        .range(pb::RangeRequest { key: "bench/".into(), ..Default::default() })
+                        .await?;
+                }
+                Ok(())
+            }
+        });
+        pool.wait(opened)?.into_iter().collect::<Result<()>>()?;
+        Ok(pool)
+    }
+
     /// Starts `count` threads, and shares the clients out among them without connecting any.
     pub(crate) fn start(clients: &[Client], count: usize, checks_health: bool) -> Result<Self> {
         let mut threads = Vec::new();
@@ -87,6 +117,7 @@ impl SenderPool {
             let balancer = Balancer {
                 admitted: share.clone().map(|_| false.into()).collect(),
                 clients: clients[share].to_vec(),
+                streams: OnceLock::new(),
                 turn: thread.into(),
                 checks_health,
             };
@@ -133,6 +164,11 @@ impl Balancer {
         let mut turns = (0..self.clients.len()).map(|_| self.turn.fetch_add(1, Relaxed));
         let up = turns.find(|turn| self.is_up(*turn));
         up.unwrap_or_else(|| self.turn.fetch_add(1, Relaxed))
+    }
+
+    /// The stream for that number, if the load uses streams.
+    pub(crate) fn stream(&self, number: usize) -> Option<&tidemark_client::Client> {
+        self.streams.get().map(|all| &all[number % all.len()])
     }
 
     pub(crate) fn client(&self, number: usize) -> &Client {

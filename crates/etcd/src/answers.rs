@@ -1,12 +1,29 @@
-//! Receives the answers to a streaming call.
+//! The two directions of a streaming call.
 
 use std::time::Duration;
 
-use h2::RecvStream;
+use bytes::Bytes;
+use h2::{RecvStream, SendStream};
 use prost::Message;
 
 use crate::grpc::Deframer;
 use crate::{CallError, Code, Status};
+
+/// The sending side of a call made with [`Client::converse`](crate::Client::converse).
+#[derive(Debug)]
+pub struct Requests(pub(crate) SendStream<Bytes>);
+
+impl Requests {
+    /// Queues framed messages. If the call has ended, its [`Answers`] say why.
+    pub fn send(&mut self, frames: Bytes) {
+        let _ = self.0.send_data(frames, false);
+    }
+
+    /// Says that no more will follow.
+    pub fn finish(&mut self) {
+        let _ = self.0.send_data(Bytes::new(), true);
+    }
+}
 
 /// The rest of a call made with [`Client::stream`](crate::Client::stream).
 #[derive(Debug)]

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::answers::broken;
 use crate::connection::{Connection, Target};
 use crate::login::{Login, Session};
-use crate::{Answers, CallError, Tls, grpc, method, pb};
+use crate::{Answers, CallError, Requests, Status, Tls, grpc, method, pb};
 
 /// Calls fail at once for this long after a failed attempt to connect.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -191,6 +191,26 @@ impl Client {
         let connection = self.node.connection(deadline).await?;
         let answers = connection.stream(target, self.metadata, frames, self.timeout);
         timeout_at(deadline, answers).await.map_err(broken)?
+    }
+
+    /// Opens a call that has many requests and many answers, and waits for its first answer. Later ones have no timeout.
+    pub async fn converse<First: Message + Default>(
+        &self,
+        path: &'static str,
+    ) -> Result<(Requests, Answers, First), CallError> {
+        let (token, deadline) = (self.token().await?, Instant::now() + self.timeout);
+        let connection = self.node.connection(deadline).await?;
+        let open = async {
+            let (requests, mut answers) = connection.converse((path, token), self.metadata).await?;
+            let first = answers.next().await?.ok_or_else(|| broken("the call has ended"))?;
+            Ok((requests, answers, first))
+        };
+        timeout_at(deadline, open).await.inspect_err(|_| connection.retire()).map_err(broken)?
+    }
+
+    /// Whether a request that was refused like this may pass after another login. If so, the next call makes that.
+    pub fn needs_login_after(&self, refusal: &Status) -> bool {
+        self.session.as_ref().is_some_and(|it| it.ends_at(&refusal.clone().into()))
     }
 
     /// `KV.Range`.

@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::answers::broken;
 use crate::grpc::{self, Deframer};
-use crate::{Answers, CallError, Status, Tls};
+use crate::{Answers, CallError, Requests, Status, Tls};
 
 /// The HTTP/2 window, which is wide enough that flow control never delays an answer.
 const WINDOW_BYTES: u32 = 64 << 20;
@@ -106,12 +106,16 @@ impl Connection {
         self.answers.load(Relaxed)
     }
 
+    fn begin(&self, head: Request<()>) -> Result<(ResponseFuture, Requests), CallError> {
+        let (response, body) = self.streams.clone().send_request(head, false).map_err(|error| {
+            self.retire();
+            CallError::NotSent(error.to_string())
+        })?;
+        Ok((response, Requests(body)))
+    }
+
     fn send(&self, head: Request<()>, frame: Bytes) -> Result<ResponseFuture, CallError> {
-        let (response, mut body) =
-            self.streams.clone().send_request(head, false).map_err(|error| {
-                self.retire();
-                CallError::NotSent(error.to_string())
-            })?;
+        let (response, Requests(mut body)) = self.begin(head)?;
         // A server may refuse a call without reading its body; the response then tells why.
         let _ = body.send_data(frame, true);
         Ok(response)
@@ -147,8 +151,24 @@ impl Connection {
         frame: Bytes,
         silence_max: Duration,
     ) -> Result<Answers, CallError> {
-        let response = self.send(self.head(path, token, metadata), frame)?.await;
-        let (head, body) = response.map_err(|error| self.unanswered(&error))?.into_parts();
+        self.answers_in(self.send(self.head(path, token, metadata), frame)?, silence_max).await
+    }
+
+    pub(crate) async fn converse(
+        &self,
+        (path, token): Target,
+        metadata: &[(&'static str, &'static str)],
+    ) -> Result<(Requests, Answers), CallError> {
+        let (response, requests) = self.begin(self.head(path, token, metadata))?;
+        Ok((requests, self.answers_in(response, Duration::MAX).await?))
+    }
+
+    async fn answers_in(
+        &self,
+        response: ResponseFuture,
+        silence_max: Duration,
+    ) -> Result<Answers, CallError> {
+        let (head, body) = response.await.map_err(|error| self.unanswered(&error))?.into_parts();
         match Status::read_from(&head.headers) {
             Some(refusal) => Err(refusal.into()),
             None => Ok(Answers { body, deframer: Deframer::new(ANSWER_BYTES_MAX), silence_max }),

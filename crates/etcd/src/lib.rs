@@ -27,7 +27,7 @@ mod tls;
 pub mod tls_errors;
 
 #[cfg(feature = "client")]
-pub use answers::Answers;
+pub use answers::{Answers, Requests};
 #[cfg(feature = "client")]
 pub use client::{Client, address_of};
 #[cfg(feature = "client")]
@@ -51,6 +51,12 @@ pub mod pb {
 
 // The generated code of the other packages knows it by this name.
 use pb as etcdserverpb;
+
+/// The messages of the batched stream.
+#[allow(missing_docs, clippy::pedantic, clippy::large_enum_variant)]
+pub mod batch {
+    include!(concat!(env!("OUT_DIR"), "/tidemark.rs"));
+}
 
 /// The messages of the `Lock` service.
 #[allow(missing_docs, clippy::pedantic)]

@@ -10,6 +10,8 @@ pub const DELETE_RANGE: &str = "/etcdserverpb.KV/DeleteRange";
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
 /// Tidemark's own `KV.Add`.
 pub const ADD: &str = "/tidemark.KV/Add";
+/// Tidemark's own `KV.Batch`.
+pub const BATCH: &str = "/tidemark.KV/Batch";
 /// `KV.Compact`.
 pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
 /// `Watch.Watch`.

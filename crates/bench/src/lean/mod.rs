@@ -128,7 +128,7 @@ impl Client {
     }
 }
 
-pub(crate) fn decode<Response: Message + Default>(answer: Bytes) -> Result<Response, CallError> {
+fn decode<Response: Message + Default>(answer: Bytes) -> Result<Response, CallError> {
     Response::decode(answer).map_err(|why| CallError::NoAnswer(why.to_string()))
 }
 

@@ -16,6 +16,8 @@ pub enum Operation {
         value: Bytes,
         /// An old slot that is deleted if the claim wins.
         released: Option<Bytes>,
+        /// The claim wins only together with this `Add`.
+        sale: Option<pb::AddRequest>,
     },
     /// Sets a key.
     Put {

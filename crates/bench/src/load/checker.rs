@@ -40,6 +40,9 @@ pub(super) enum WrongAnswer {
     DamagedValue,
     RefusedWriteApplied,
     KeysNotAskedFor,
+    Oversold,
+    UnitSoldTwice,
+    SoldOutTooSoon,
 }
 
 pub(super) struct OnlineChecker {
@@ -80,15 +83,15 @@ fn table<T: Default>(rows: usize) -> Vec<T> {
     std::iter::repeat_with(T::default).take(rows).collect()
 }
 
-fn bit_of(bits: &[AtomicU64], number: u64) -> Option<(&AtomicU64, u64)> {
+pub(super) fn bit_of(bits: &[AtomicU64], number: u64) -> Option<(&AtomicU64, u64)> {
     Some((bits.get(number as usize / 64)?, 1 << (number % 64)))
 }
 
-fn bit_table(bits: u64) -> Vec<AtomicU64> {
+pub(super) fn bit_table(bits: u64) -> Vec<AtomicU64> {
     table(bits.min(EXISTENCE_BITS_MAX).div_ceil(64) as usize)
 }
 
-fn require(holds: bool, otherwise: WrongAnswer) -> Result<(), WrongAnswer> {
+pub(super) fn require(holds: bool, otherwise: WrongAnswer) -> Result<(), WrongAnswer> {
     if holds { Ok(()) } else { Err(otherwise) }
 }
 
@@ -178,7 +181,7 @@ impl OnlineChecker {
         )?;
         // A cluster that was never written to may be at revision 0 or 1.
         require(revision.max(1) >= known.revision, WrongAnswer::RevisionWentBack)?;
-        if let Request::Claim(_, write) = request {
+        if let Request::Claim(_, write) | Request::Sale(_, write, _) = request {
             require(own.is_some(), WrongAnswer::ClaimRefusedWithoutRival)?;
             self.refused(write);
         }

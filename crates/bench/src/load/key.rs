@@ -37,6 +37,7 @@ pub(super) struct KeySpace {
     /// How many keys of each class are live at once.
     class_keys_max: u64,
     hot_keys: u64,
+    capacity: i64,
     cold_keys: u64,
     /// If the cold keys are those of a computed state.
     computed: Option<ComputedKeys>,
@@ -81,6 +82,7 @@ impl KeySpace {
             run: fastrand::u32(1..),
             class_keys_max: keys_max.unwrap_or(u64::MAX) / 3,
             hot_keys: 1,
+            capacity: 0,
             cold_keys,
             computed: is_computed.then(|| ComputedKeys::new(cold_keys)),
             deletes_drawn: AtomicU64::new(0),
@@ -91,6 +93,17 @@ impl KeySpace {
 
     pub(super) fn with_hot_keys(self, hot_keys: u64) -> Self {
         Self { hot_keys, ..self }
+    }
+
+    pub(super) fn with_capacity(self, capacity: i64) -> Self {
+        Self { capacity, ..self }
+    }
+
+    /// The key of the run's capacity, which no scan reaches, and its units before the first sale.
+    pub(super) fn capacity(&self) -> (Bytes, i64) {
+        let mut name = b"bench/~capacity-".to_vec();
+        put_hex(&mut name, self.run.into(), 1);
+        (name.into(), self.capacity)
     }
 
     /// Returns a number that is above those of all keys in this class.

@@ -13,6 +13,8 @@ pub struct Mix {
     pub new: f64,
     /// Puts of hot keys.
     pub hot: f64,
+    /// Claims that also take some units from one shared capacity, with `Add`.
+    pub sales: f64,
 }
 
 /// Reads kinds with their weights, as in `claims=4,hot=1`. A kind without a weight has 1.
@@ -27,16 +29,22 @@ impl FromStr for Mix {
                 "claims" => &mut mix.claims,
                 "new" => &mut mix.new,
                 "hot" => &mut mix.hot,
-                other => return Err(format!("`{other}` is none of claims, new and hot")),
+                "sales" => &mut mix.sales,
+                other => return Err(format!("`{other}` is none of claims, new, hot and sales")),
             };
             let number = weight.trim().parse().ok().filter(|it| (0.0..=1e9).contains(it));
             *share = number.ok_or_else(|| format!("`{weight}` is no weight"))?;
         }
-        let sum = mix.claims + mix.new + mix.hot;
+        let sum = mix.claims + mix.new + mix.hot + mix.sales;
         if sum == 0.0 {
             return Err("some kind needs a weight above 0".to_owned());
         }
-        Ok(Self { claims: mix.claims / sum, new: mix.new / sum, hot: mix.hot / sum })
+        Ok(Self {
+            claims: mix.claims / sum,
+            new: mix.new / sum,
+            hot: mix.hot / sum,
+            sales: mix.sales / sum,
+        })
     }
 }
 

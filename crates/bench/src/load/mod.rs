@@ -2,10 +2,11 @@
 //!
 //! *Open loop* means that requests are sent on a fixed schedule, whether or not earlier ones have
 //! been answered. [`traffic`] draws each [`request`], with its [`key`] and [`value`]. The
-//! [`session`] sends it when it is due, the [`checker`] checks the answer, and [`stats`] records
+//! [`session`] sends it by a [`transport`] when it is due, the [`checker`] and the [`capacity`] check the answer, and [`stats`] records
 //! how long it took.
 
 mod backend;
+mod capacity;
 mod checker;
 mod key;
 mod mix;
@@ -14,6 +15,7 @@ mod request;
 mod session;
 mod stats;
 mod traffic;
+mod transport;
 mod value;
 
 use std::sync::Arc;
@@ -54,8 +56,13 @@ impl Load {
     /// Connects, preloads and warms up. Returns when the measurement begins.
     pub fn start(plan: &Plan) -> Result<Self> {
         plan.validate()?;
-        let pool = SenderPool::connect(&plan.clients()?, plan.sender_threads(), plan.health_check)
-            .context("no endpoint answers; check --endpoints")?;
+        let pool = if plan.stream {
+            SenderPool::connect_streams(&plan.stream_config()?, plan.streams, plan.sender_threads())
+                .context("no endpoint serves the stream; check --endpoints")?
+        } else {
+            SenderPool::connect(&plan.clients()?, plan.sender_threads(), plan.health_check)
+                .context("no endpoint answers; check --endpoints")?
+        };
         Self::start_in(pool, None, plan)
     }
 
@@ -160,6 +167,10 @@ fn preload(pool: &SenderPool, session: &Arc<Session>) -> Result<u64> {
 fn read_back(pool: &SenderPool, session: &Arc<Session>) -> Result<u64> {
     if session.plan.read_back == 0 {
         return Ok(0);
+    }
+    if session.plan.traffic.mix.sales > 0.0 {
+        let checks = pool.spawn(|_, balancer| Arc::clone(session).check_capacity(balancer));
+        pool.wait(checks)?.into_iter().collect::<Result<()>>()?;
     }
     let counts = Class::ALL.map(|class| (class, session.keys.count(class)));
     let step = counts.iter().map(|(_, count)| count).sum::<u64>().div_ceil(session.plan.read_back);

@@ -35,6 +35,14 @@ pub struct Plan {
     /// Connections, spread evenly over the nodes.
     #[arg(long, default_value_t = 100, value_name = "N")]
     pub connections: usize,
+    // Off by default, because stock clients make single calls, and etcd has no such stream. It saves the nodes the work for
+    // each call. Turn it on to measure Tidemark's own client. See journal/decisions/441-the-batched-stream.md.
+    /// Send through Tidemark's batched stream, with its own client, which follows the leader.
+    #[arg(long, conflicts_with = "health_check")]
+    pub stream: bool,
+    /// The number of those streams, which take the place of --connections. Each sending thread has one at least.
+    #[arg(long, default_value_t = 8, value_name = "N", requires = "stream")]
+    pub streams: usize,
     // Off by default, because a stock client does not do it. It avoids a node on a new disk, at
     // which 11% of all writes failed in one run without it. Turn it on to measure clients behind a
     // load balancer. See journal/decisions/016-bench-sender.md.
@@ -124,12 +132,25 @@ impl Plan {
         self.rate as f64 * self.traffic.requests_per_write()
     }
 
-    /// A client for each connection, going round the endpoints.
-    pub(super) fn clients(&self) -> Result<Vec<Client>> {
+    fn tls(&self) -> Result<Option<Tls>> {
         let identity = self.cert.as_deref().zip(self.key.as_deref());
         let tls = self.cacert.as_ref().map(|ca| Tls::from_pem_files(ca, identity)).transpose()?;
         let secure = self.endpoints.iter().any(|endpoint| endpoint.starts_with("https://"));
         ensure!(tls.is_some() || !secure, "an https endpoint needs --cacert");
+        Ok(tls)
+    }
+
+    /// No request is retried, as none is of the single calls.
+    pub(super) fn stream_config(&self) -> Result<tidemark_client::Config> {
+        let mut config = tidemark_client::Config::new(&self.endpoints);
+        (config.tls, config.login) = (self.tls()?, self.user.clone());
+        (config.timeout, config.retries) = (self.timeout(), false);
+        Ok(config)
+    }
+
+    /// A client for each connection, going round the endpoints.
+    pub(super) fn clients(&self) -> Result<Vec<Client>> {
+        let tls = self.tls()?;
         let endpoints = self.endpoints.iter().cycle().take(self.connections);
         let token = self.log_in(tls.as_ref())?;
         let client = |endpoint: &String| {

@@ -3,19 +3,23 @@
 use std::fmt;
 
 use bytes::Bytes;
-use tidemark_etcd::pb::request_op::Request::{RequestDeleteRange, RequestPut, RequestRange};
+use tidemark_etcd::batch::reply::Reply;
+use tidemark_etcd::batch::request::Request as Message;
+use tidemark_etcd::pb::request_op::Request::{
+    RequestAdd, RequestDeleteRange, RequestPut, RequestRange,
+};
 use tidemark_etcd::pb::{self, compare, request_op, response_op};
-use tidemark_etcd::{CallError, grpc, method};
 
 use super::backend::{Answer, Operation};
 use super::key::{Key, KeySpace};
 use super::value::Write;
-use crate::lean::{Client, decode};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Request {
     /// Take the slot if it is free, or else learn who holds it.
     Claim(Key, Write),
+    /// A claim that also takes so many units from the capacity.
+    Sale(Key, Write, u8),
     Put(Key, Write),
     /// One transaction that puts so many new keys, from this one on.
     PutMany(Key, u8, Write),
@@ -28,6 +32,7 @@ pub(super) enum Request {
 impl Request {
     pub(super) fn key(self) -> Key {
         let (Self::Claim(key, _)
+        | Self::Sale(key, ..)
         | Self::Put(key, _)
         | Self::PutMany(key, ..)
         | Self::Delete(key)
@@ -38,9 +43,17 @@ impl Request {
 
     pub(super) fn write(self) -> Option<Write> {
         match self {
-            Self::Claim(_, write) | Self::Put(_, write) | Self::PutMany(.., write) => Some(write),
+            Self::Claim(_, write)
+            | Self::Sale(_, write, _)
+            | Self::Put(_, write)
+            | Self::PutMany(.., write) => Some(write),
             Self::Delete(_) | Self::Get(_) | Self::Scan(..) => None,
         }
+    }
+
+    /// The units that it takes from the capacity if it wins.
+    pub(super) fn amount(self) -> Option<u8> {
+        if let Self::Sale(.., amount) = self { Some(amount) } else { None }
     }
 
     pub(super) fn is_write(self) -> bool {
@@ -56,9 +69,18 @@ impl Request {
     pub(super) fn operation(self, keys: &KeySpace) -> Operation {
         let key = keys.name(self.key());
         match self {
-            Self::Claim(slot, write) => {
+            Self::Claim(slot, write) | Self::Sale(slot, write, _) => {
                 let released = keys.released_by(slot).map(|old| keys.name(old));
-                Operation::Claim { value: write.value(&key), key, released }
+                let sale = self.amount().map(|amount| {
+                    let (key, units) = keys.capacity();
+                    pb::AddRequest {
+                        key,
+                        delta: -i64::from(amount),
+                        initial: Some(units),
+                        ..Default::default()
+                    }
+                });
+                Operation::Claim { value: write.value(&key), key, released, sale }
             }
             Self::Put(_, write) => Operation::Put { value: write.value(&key), key },
             Self::PutMany(.., write) => {
@@ -74,50 +96,42 @@ impl Request {
         }
     }
 
-    fn encode(self, keys: &KeySpace) -> (&'static str, Bytes) {
+    pub(super) fn message(self, keys: &KeySpace) -> Message {
         match self.operation(keys) {
-            Operation::Claim { key, value, released } => {
-                (method::TXN, grpc::encode(&claim(key, value, released)))
+            Operation::Claim { key, value, released, sale } => {
+                Message::Txn(claim(key, value, released, sale))
             }
-            Operation::Put { key, value } => (method::PUT, grpc::encode(&put(key, value))),
+            Operation::Put { key, value } => Message::Put(put(key, value)),
             Operation::PutMany(pairs) => {
                 let puts = pairs.into_iter().map(|(key, value)| op(RequestPut(put(key, value))));
-                let txn = pb::TxnRequest { success: puts.collect(), ..Default::default() };
-                (method::TXN, grpc::encode(&txn))
+                Message::Txn(pb::TxnRequest { success: puts.collect(), ..Default::default() })
             }
-            Operation::Delete(key) => (method::DELETE_RANGE, grpc::encode(&delete(key))),
-            Operation::Get(key) => (method::RANGE, grpc::encode(&get(key))),
+            Operation::Delete(key) => Message::DeleteRange(delete(key)),
+            Operation::Get(key) => Message::Range(get(key)),
             Operation::Scan { keys, limit } => {
-                let range = pb::RangeRequest { range_end: keys.end, limit, ..get(keys.start) };
-                (method::RANGE, grpc::encode(&range))
+                Message::Range(pb::RangeRequest { range_end: keys.end, limit, ..get(keys.start) })
             }
         }
     }
+}
 
-    pub(super) async fn send(self, client: &Client, keys: &KeySpace) -> Result<Answer, CallError> {
-        let (path, request) = self.encode(keys);
-        let answer = client.call_framed(path, request).await?;
-        let (header, found) = match self {
-            Self::Claim(..) | Self::PutMany(..) => {
-                let mut answer: pb::TxnResponse = decode(answer)?;
-                let holder = match answer.responses.pop().and_then(|op| op.response) {
-                    Some(response_op::Response::ResponseRange(range)) => range.kvs,
-                    _ => Vec::new(),
-                };
-                (answer.header, (!answer.succeeded).then_some(holder))
-            }
-            Self::Put(..) => (decode::<pb::PutResponse>(answer)?.header, None),
-            Self::Delete(_) => {
-                let answer: pb::DeleteRangeResponse = decode(answer)?;
-                (answer.header, (answer.deleted == 0).then(Vec::new))
-            }
-            Self::Get(_) | Self::Scan(..) => {
-                let answer: pb::RangeResponse = decode(answer)?;
-                (answer.header, Some(answer.kvs))
-            }
-        };
-        Ok(Answer { header: header.unwrap_or_default(), found })
-    }
+/// What a reply says. For a sale that has won, that includes the units which are left.
+pub(super) fn answer_in(reply: Reply) -> (Answer, Option<i64>) {
+    let (header, found, left) = match reply {
+        Reply::Txn(mut txn) => {
+            let (holder, left) = match txn.responses.pop().and_then(|op| op.response) {
+                Some(response_op::Response::ResponseRange(range)) => (range.kvs, None),
+                Some(response_op::Response::ResponseAdd(add)) => (Vec::new(), Some(add.value)),
+                _ => (Vec::new(), None),
+            };
+            (txn.header, (!txn.succeeded).then_some(holder), left)
+        }
+        Reply::Put(put) => (put.header, None, None),
+        Reply::DeleteRange(delete) => (delete.header, (delete.deleted == 0).then(Vec::new), None),
+        Reply::Range(range) => (range.header, Some(range.kvs), None),
+        Reply::Add(_) | Reply::Error(_) => unreachable!("a transport answers what it was asked"),
+    };
+    (Answer { header: header.unwrap_or_default(), found }, left)
 }
 
 impl fmt::Display for Answer {
@@ -131,7 +145,7 @@ impl fmt::Display for Answer {
     }
 }
 
-fn get(key: Bytes) -> pb::RangeRequest {
+pub(super) fn get(key: Bytes) -> pb::RangeRequest {
     pb::RangeRequest { key, ..Default::default() }
 }
 
@@ -147,7 +161,12 @@ fn op(request: request_op::Request) -> pb::RequestOp {
     pb::RequestOp { request: Some(request) }
 }
 
-fn claim(slot: Bytes, value: Bytes, released: Option<Bytes>) -> pb::TxnRequest {
+fn claim(
+    slot: Bytes,
+    value: Bytes,
+    released: Option<Bytes>,
+    sale: Option<pb::AddRequest>,
+) -> pb::TxnRequest {
     let is_free = pb::Compare {
         target: compare::CompareTarget::Create.into(),
         key: slot.clone(),
@@ -156,5 +175,6 @@ fn claim(slot: Bytes, value: Bytes, released: Option<Bytes>) -> pb::TxnRequest {
     };
     let mut success = vec![op(RequestPut(put(slot.clone(), value)))];
     success.extend(released.map(|key| op(RequestDeleteRange(delete(key)))));
+    success.extend(sale.map(RequestAdd).map(op));
     pb::TxnRequest { compare: vec![is_free], success, failure: vec![op(RequestRange(get(slot)))] }
 }

@@ -8,16 +8,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tidemark_etcd::CallError;
+use tidemark_etcd::batch::request::Request as Message;
+use tidemark_etcd::{CallError, Code};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::checker::OnlineChecker;
+use super::capacity::Capacity;
+use super::checker::{OnlineChecker, WrongAnswer};
 use super::key::KeySpace;
-use super::request::Request;
+use super::request::{Request, answer_in, get};
 use super::stats::Outcome;
 use super::traffic::Generator;
+use super::transport::send;
 use super::{Backend, Plan};
 use crate::schedule::{pace, schedule};
 use crate::senders::{Balancer, SenderPool};
@@ -37,6 +40,7 @@ pub(super) struct Session {
     pub plan: Plan,
     pub keys: Arc<KeySpace>,
     pub checker: OnlineChecker,
+    capacity: Capacity,
     /// How many answers were wrong, and the first of them.
     pub wrong: Mutex<(u64, Vec<String>)>,
     /// For each thread, the outcomes that have not been counted yet.
@@ -56,6 +60,7 @@ impl Session {
         let writes = (writes as f64 * traffic.burst_factor()) as u64;
         Self {
             checker: OnlineChecker::new(Arc::clone(&keys), writes),
+            capacity: Capacity::new(traffic.capacity, (writes as f64 * traffic.mix.sales) as u64),
             backend,
             plan,
             keys,
@@ -160,10 +165,22 @@ impl Session {
         callers.join_all().await.into_iter().sum()
     }
 
-    /// Sends a request once and checks the answer. Returns the term in which it was answered.
-    ///
-    /// A request that its node has certainly not received goes to the next connection, as it does in gRPC's
-    /// own clients. One that a node has refused does not.
+    /// Checks what is left of the capacity, once the load has ended.
+    pub(super) async fn check_capacity(self: Arc<Self>, balancer: Arc<Balancer>) -> Result<()> {
+        let (read, began) = (Message::Range(get(self.keys.capacity().0)), Instant::now());
+        let (answer, _) = loop {
+            match send(&balancer, balancer.pick(), read.clone()).await.0 {
+                Ok(reply) => break answer_in(reply),
+                Err(error) if began.elapsed() > UNTIMED_RETRY_TIME => return Err(error.into()),
+                Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        };
+        let value = answer.found.iter().flatten().next().map(|it| &it.value[..]);
+        self.note(self.capacity.check_end(value), || format!("the capacity ends at {value:?}"));
+        Ok(())
+    }
+
+    /// Sends a request once and checks the answer. Returns the term in which it was answered, or 0 if that is not told.
     async fn call(
         &self,
         balancer: &Balancer,
@@ -171,43 +188,61 @@ impl Session {
         request: Request,
     ) -> Result<u64, CallError> {
         let known = self.checker.known(request.key());
-        let (answer, node) = if let Some(backend) = &self.backend {
+        let sale = request.amount().map(|amount| (amount, self.capacity.begin(amount)));
+        let (outcome, node) = if let Some(backend) = &self.backend {
             let call = timeout(self.plan.timeout(), backend.call(request.operation(&self.keys)));
             // Boxed, so that the timer does not enlarge every other call's future.
             let call = Box::pin(call);
             let timed_out = |_| Err(CallError::NoAnswer("timed out".into()));
-            (call.await.unwrap_or_else(timed_out), "the backend")
+            (call.await.unwrap_or_else(timed_out).map(|it| (it, None)), "the backend")
         } else {
-            let (mut client, mut others) = (balancer.client(first), balancer.others(first));
-            loop {
-                let answer = request.send(client, &self.keys).await;
-                if matches!(answer, Err(CallError::NotSent(_)))
-                    && let Some(other) = others.next()
-                {
-                    client = other;
-                } else {
-                    break (answer, client.address());
+            let (reply, node) = send(balancer, first, request.message(&self.keys)).await;
+            (reply.map(answer_in), node)
+        };
+        let asked = || {
+            let name = self.keys.name(request.key());
+            format!("{request:?} of {name:?}, sent to {node} with {known:?}")
+        };
+        let (answer, left) = match outcome {
+            Ok(answered) => answered,
+            Err(error) if !error.certainly_not_applied() => return Err(error),
+            Err(error) => {
+                request.write().into_iter().for_each(|write| self.checker.refused(write));
+                let Some((amount, _)) = sale else { return Err(error) };
+                let is_sold_out =
+                    matches!(&error, CallError::Status(it) if it.code == Code::OutOfRange);
+                if is_sold_out {
+                    self.note(self.capacity.check_sold_out(), asked);
+                    self.lost_claims.fetch_add(1, Relaxed);
                 }
+                self.capacity.withdraw(amount);
+                return if is_sold_out { Ok(0) } else { Err(error) };
             }
         };
-        let answer = answer.inspect_err(|error| {
-            if let Some(write) = request.write().filter(|_| error.certainly_not_applied()) {
-                self.checker.refused(write);
-            }
-        })?;
-        if matches!(request, Request::Claim(..)) && answer.found.is_some() {
+        if matches!(request, Request::Claim(..) | Request::Sale(..)) && answer.found.is_some() {
             self.lost_claims.fetch_add(1, Relaxed);
         }
-        if let Err(why) = self.checker.check(request, known, &answer) {
-            let (count, examples) = &mut *self.wrong.lock();
-            *count += 1;
-            if examples.len() < WRONG_EXAMPLES_MAX {
-                let name = self.keys.name(request.key());
-                examples.push(format!(
-                    "{why:?}: {request:?} of {name:?}, sent to {node} with {known:?}, got {answer}"
-                ));
+        let describe = || format!("{}, got {answer}", asked());
+        match sale {
+            Some((amount, _)) if answer.found.is_some() => self.capacity.withdraw(amount),
+            Some((amount, before)) => {
+                let checked = self.capacity.check_sale(amount, before, left.unwrap_or(i64::MAX));
+                self.note(checked, || {
+                    format!("{}, leaving {left:?} of at most {before}", describe())
+                });
             }
+            None => {}
         }
+        self.note(self.checker.check(request, known, &answer), describe);
         Ok(answer.header.raft_term)
+    }
+
+    fn note(&self, checked: Result<(), WrongAnswer>, describe: impl FnOnce() -> String) {
+        let Err(why) = checked else { return };
+        let (count, examples) = &mut *self.wrong.lock();
+        *count += 1;
+        if examples.len() < WRONG_EXAMPLES_MAX {
+            examples.push(format!("{why:?}: {}", describe()));
+        }
     }
 }

@@ -121,7 +121,7 @@ impl Stats {
             Ok(term) => {
                 counts.answered.record(taken);
                 counts.answered_in_time += u64::from(ended <= self.end);
-                self.terms.insert(term);
+                self.terms.extend((term > 0).then_some(term));
                 if is_write {
                     self.longest_gap = self.longest_gap.max(ended - self.last_acknowledged);
                     self.last_acknowledged = self.last_acknowledged.max(ended);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use clap::value_parser;
 use serde::Serialize;
 
+use super::capacity::AMOUNT_MAX;
 use super::key::{Class, Key, KeySpace};
 use super::mix::Mix;
 use super::request::Request;
@@ -26,9 +27,13 @@ pub struct Traffic {
     /// The sizes of the values.
     #[arg(long, value_enum, default_value_t)]
     pub workload: Workload,
-    /// The kinds of writes, with their weights: claims of slots, puts of new keys, and puts of hot keys.
+    /// The kinds of writes, with their weights: claims of slots, puts of new keys, puts of hot keys, and
+    /// sales, which are claims that also take 1 to 4 units from one capacity.
     #[arg(long, default_value = "claims=4,new=3,hot=3", value_name = "KIND=N,...")]
     pub mix: Mix,
+    /// The units that the sales share. A sale that is told that too few are left counts as answered.
+    #[arg(long, default_value_t = 1_000_000_000_000, value_name = "N", value_parser = value_parser!(i64).range(0..))]
+    pub capacity: i64,
     /// The number of hot keys. Half of the reads go to them too.
     #[arg(long, default_value_t = 100_000, value_name = "N", value_parser = value_parser!(u64).range(1..=10_000_000))]
     pub hot_keys: u64,
@@ -124,7 +129,9 @@ impl Traffic {
     }
 
     pub(super) fn key_space(&self) -> KeySpace {
-        KeySpace::new(self.keys, self.cold_keys, self.computed).with_hot_keys(self.hot_keys)
+        KeySpace::new(self.keys, self.cold_keys, self.computed)
+            .with_hot_keys(self.hot_keys)
+            .with_capacity(self.capacity)
     }
 
     pub(super) fn requests_per_write(&self) -> f64 {
@@ -173,6 +180,9 @@ impl Generator {
                 }
             }
             draw if draw < claims + new + deletes => Request::Delete(self.keys.draw_delete()),
+            draw if draw < claims + new + deletes + self.traffic.mix.sales => {
+                Request::Sale(self.slot(), self.write(), self.rng.u8(1..=AMOUNT_MAX))
+            }
             draw if draw < 1.0 => Request::Put(self.hot_key(), self.write()),
             draw if draw < 1.0 + self.traffic.reads => Request::Get(self.key_to_read()),
             _ => Request::Scan(self.key_to_read(), self.traffic.scan_keys),

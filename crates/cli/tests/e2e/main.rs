@@ -16,6 +16,8 @@ mod addresses;
 mod backup;
 mod backup_power;
 mod bad_input;
+mod batches;
+mod buyers;
 mod by_value;
 mod catch_up;
 mod compaction;

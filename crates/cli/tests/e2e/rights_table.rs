@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::{BufMut, BytesMut};
 use futures_util::future::join_all;
 use prost_reflect::{DescriptorPool, DynamicMessage};
+use tidemark_etcd::batch::BatchResponse;
+use tidemark_etcd::batch::reply::Reply;
 use tidemark_etcd::{Client, JSON_ROUTES, Tls, method, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -37,6 +39,7 @@ const ROWS: &[(Needs, &[u8], &str)] = &[
     (Key, b"\x08\x07", "LeaseRevoke LeaseKeepAlive"),
     (Key, NAMED, "Range Put DeleteRange Lock Unlock Campaign Leader Observe"),
     (Key, b"\x0a\x01k\x10\x01", "KV/Add"),
+    (Key, b"\x0a\x05\x0a\x03\x0a\x01k", "Batch"),
     (Key, b"\x12\x05\x0a\x03\x0a\x01k", "Txn"),
     (Key, b"\x0a\x05\x0a\x01k\x18\x01", "Watch/Watch"),
     (Key, b"\x0a\x0c\x0a\x01k\x12\x03k/7\x18\x01\x20\x07", "Proclaim Resign"),
@@ -80,6 +83,12 @@ async fn refusal(client: &Client, path: &'static str, request: &[u8]) -> Option<
     frame.put(request);
     let answer = async {
         let mut answers = client.stream_framed(path, frame.freeze()).await?;
+        if path == method::BATCH {
+            answers.next::<()>().await?;
+            let reply =
+                answers.next::<BatchResponse>().await?.and_then(|mut it| it.replies.pop()?.reply);
+            return Ok(if let Some(Reply::Error(it)) = reply { Some(it.message) } else { None });
+        }
         if path != method::WATCH {
             return answers.next::<()>().await.map(|_| None);
         }

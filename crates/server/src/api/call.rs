@@ -8,6 +8,7 @@ pub(in crate::api) mod audit;
 pub(crate) mod caller;
 pub(in crate::api) mod decode;
 pub(in crate::api) mod inbox;
+pub(in crate::api) mod outbox;
 pub(in crate::api) mod pings;
 pub(in crate::api) mod requester;
 pub(in crate::api) mod shared_read;
@@ -32,10 +33,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::budget::{Account, Charge, Pool};
 use crate::api::call::inbox::Inbox;
+use crate::api::call::outbox::{Outbox, Slot};
 use crate::api::call::requester::Requester;
 use crate::api::call::stopwatch::Stopwatch;
 use crate::observe::calls::MethodId;
 use crate::observe::metrics::{Cause, Metrics};
+use crate::observe::shared_status::SharedStatus;
 
 /// What a call costs before its messages: its future, its HTTP/2 state and a small reply.
 const CALL_BYTES: usize = 3 << 10;
@@ -97,13 +100,20 @@ pub(super) struct Responder {
     stopwatch: Option<Box<Stopwatch>>,
 }
 
-/// A stream on which nothing has been sent yet. Dropping it fails the call.
+/// A call for which nothing has been sent yet. Dropping it fails the call.
 ///
 /// A node stops while a put waits for its commit. Left to itself, h2 would reset the stream with
 /// `CANCEL`. etcd's Go client sends even a write again after that, and so would apply the put twice.
 struct Unanswered {
-    stream: SendResponse<Outgoing>,
+    sink: Sink,
     if_dropped: IfDropped,
+}
+
+/// Where a call's answer goes.
+enum Sink {
+    Stream(SendResponse<Outgoing>),
+    /// The call is one request of a batched stream.
+    Batch(Slot),
 }
 
 #[derive(Clone, Copy)]
@@ -118,13 +128,20 @@ enum IfDropped {
 impl Unanswered {
     /// Begins a successful answer. Returns `None` if the client has gone.
     fn begin_answer(&mut self) -> Option<SendStream<Outgoing>> {
+        let Sink::Stream(stream) = &mut self.sink else {
+            unreachable!("a request in a batch has one reply")
+        };
         self.if_dropped = IfDropped::Nothing;
-        self.stream.send_response(response_head(), false).ok()
+        stream.send_response(response_head(), false).ok()
     }
 
     /// Sends a status with no headers before it, the only form that gRPC's retry policies act on.
     fn fail(&mut self, why: &Failure) {
         self.if_dropped = IfDropped::Nothing;
+        let stream = match &mut self.sink {
+            Sink::Stream(stream) => stream,
+            Sink::Batch(slot) => return slot.fail(why),
+        };
         let mut response_head = http::Response::new(());
         if *why == Failure::NotGrpc {
             // A client of plain HTTP would take 200 for success.
@@ -132,7 +149,7 @@ impl Unanswered {
         }
         *response_head.headers_mut() =
             if *why == Failure::Overloaded { OVERLOADED.clone() } else { failure_headers(why) };
-        let _ = self.stream.send_response(response_head, true);
+        let _ = stream.send_response(response_head, true);
     }
 }
 
@@ -181,7 +198,8 @@ impl Call {
         refusal: impl FnOnce() -> Failure,
         metrics: &Metrics,
     ) -> Option<Self> {
-        let mut respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
+        let mut respond =
+            Unanswered { sink: Sink::Stream(stream), if_dropped: IfDropped::NotApplied };
         let Ok(charge) = account.open_call(pool, CALL_BYTES) else {
             let why = refusal();
             metrics.failure(Cause::of(&why));
@@ -286,6 +304,19 @@ impl Call {
         self.responder.fail(why, metrics);
     }
 
+    /// Begins a batched stream, of which nothing has been read. Also returns the stream's own charge.
+    pub(super) fn into_batch(
+        self,
+        status: &Arc<SharedStatus>,
+    ) -> Option<(RecvStream, Outbox, Charge)> {
+        let Body::Direct(body) = self.requests.body else {
+            unreachable!("it stays with its connection")
+        };
+        let Responder { mut respond, charge, .. } = self.responder;
+        let replies = charge.account().empty(Pool::Calls);
+        Some((body, Outbox::new(respond.begin_answer()?, replies, Arc::clone(status)), charge))
+    }
+
     /// Begins an answer of many messages.
     pub(super) fn into_stream(self) -> Option<(Requests, Replies)> {
         let replies = self.responder.into_replies()?;
@@ -294,6 +325,27 @@ impl Call {
 }
 
 impl Responder {
+    /// For one request of a batched stream, which has yet to be [charged](Self::charge_request).
+    pub(super) fn in_batch(
+        slot: Slot,
+        method: MethodId,
+        requester: Requester,
+        account: &Arc<Account>,
+    ) -> Self {
+        let respond = Unanswered { sink: Sink::Batch(slot), if_dropped: IfDropped::NotApplied };
+        Self { respond, requester, charge: account.empty(Pool::Calls), method, stopwatch: None }
+    }
+
+    /// Charges what a single call with a request of this size would take.
+    pub(super) fn charge_request(&mut self, bytes: usize) -> Result<(), Failure> {
+        self.charge.grow(CALL_BYTES + bytes)
+    }
+
+    /// Such a call cannot be answered in pieces, which would hold up the other replies.
+    pub(super) fn is_in_batch(&self) -> bool {
+        matches!(self.respond.sink, Sink::Batch(_))
+    }
+
     /// Call this before anything is done that the call's client must not cause twice.
     pub(super) fn note_may_take_effect(&mut self) {
         self.respond.if_dropped = IfDropped::OutcomeUnknown;
@@ -314,7 +366,10 @@ impl Responder {
 
     /// Whether the client has cancelled the call, or closed its connection. If not, either wakes `waker`.
     pub(super) fn is_abandoned(&mut self, waker: &Waker) -> bool {
-        self.respond.stream.poll_reset(&mut Context::from_waker(waker)).is_ready()
+        match &mut self.respond.sink {
+            Sink::Stream(stream) => stream.poll_reset(&mut Context::from_waker(waker)).is_ready(),
+            Sink::Batch(slot) => slot.is_abandoned(waker),
+        }
     }
 
     /// A read is refused if there is no memory for its reply. A write can no longer be. So a large reply was reserved
@@ -337,6 +392,10 @@ impl Responder {
     ) {
         if let Err(why) = self.charge_reply(reply.body_len()) {
             return self.fail(&why, metrics);
+        }
+        if let Sink::Batch(slot) = &self.respond.sink {
+            self.respond.if_dropped = IfDropped::Nothing;
+            return slot.answer(header, reply, self.charge);
         }
         let Some(mut stream) = self.respond.begin_answer() else { return };
         let (mut frames, rest) = frame(header, reply);
@@ -622,7 +681,8 @@ mod tests {
             let mut server = h2::server::Builder::new().handshake(far).await.unwrap();
             let (_, stream) = server.accept().await.unwrap().unwrap();
             tokio::spawn(async move { server.accept().await.map(drop) });
-            let respond = Unanswered { stream, if_dropped: IfDropped::NotApplied };
+            let respond =
+                Unanswered { sink: Sink::Stream(stream), if_dropped: IfDropped::NotApplied };
             let charge = Budget::new(0).open_account().empty(Pool::Calls);
             let mut responder = Responder {
                 respond,

@@ -1,5 +1,6 @@
 //! Passes each gRPC call of one client to its method. Calls that came as JSON enter here too.
 
+mod batches;
 pub(in crate::api) mod interruptions;
 pub(in crate::api) mod route;
 
@@ -26,7 +27,7 @@ use crate::observe::calls::MethodId;
 const WINDOW_BYTES: u32 = 4 << 20;
 pub(super) const HEADER_BYTES_MAX: u32 = 16 << 10;
 
-/// The calls whose requests have yet to arrive in full. Poll them each time that h2 has been polled.
+/// The calls whose requests have yet to arrive in full, and the batched streams. Poll them each time that h2 has been polled.
 pub(super) type Receiving = FuturesUnordered<BoxFuture<'static, ()>>;
 
 /// All that the methods know about one client's connection.
@@ -39,7 +40,7 @@ pub(super) struct Dispatcher {
 impl Dispatcher {
     /// Begins a call, unless there is no memory for one. Returns whether it did.
     pub fn admit(
-        &self,
+        self: &Arc<Self>,
         request: http::Request<RecvStream>,
         respond: SendResponse<Outgoing>,
         receiving: &mut Receiving,
@@ -62,9 +63,12 @@ impl Dispatcher {
         call.map(|call| self.begin(call, &head, receiving)).is_some()
     }
 
-    fn begin(&self, mut call: Call, head: &Parts, receiving: &mut Receiving) {
+    fn begin(self: &Arc<Self>, mut call: Call, head: &Parts, receiving: &mut Receiving) {
         let method = match Method::of(head, &self.service) {
             Method::Kv(method) => method,
+            Method::Batch => {
+                return receiving.push(Box::pin(batches::serve(Arc::clone(self), call, head)));
+            }
             Method::Other(method) => {
                 let pool = route::pool_of(head.uri.path());
                 let (call, fill_inbox) = call.detach(pool, &self.service.metrics);

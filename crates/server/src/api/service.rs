@@ -127,7 +127,8 @@ impl Service {
         if let Err(why) = self.backend.check(&principal, &request) {
             return call.fail(&why, &self.metrics);
         }
-        let fallback = self.long_ranges.fallback(&request, &call.requester);
+        let fallback =
+            self.long_ranges.fallback(&request, &call.requester).filter(|_| !call.is_in_batch());
         let witness = audit::witness(&call.requester, &request, &self.aside);
         let connection = call.requester.connection();
         let about = (Subject::of(&request), !request.is_read_only());

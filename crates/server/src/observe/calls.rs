@@ -13,7 +13,8 @@ use tidemark_etcd::{Code, JSON_ROUTES, method};
 use super::histogram::Histogram;
 
 /// The methods that have no path in JSON. The last stands for all unknown ones, so that no client can add a series.
-const OTHERS: [&str; 9] = [
+const OTHERS: [&str; 10] = [
+    method::BATCH,
     method::LOGIN,
     method::HEALTH_CHECK,
     method::HEALTH_WATCH,

@@ -25,6 +25,7 @@ pub(crate) struct SharedStatus {
     /// The highest revision in any header so far.
     shown: AtomicI64,
     has_leader: AtomicBool,
+    is_leader: AtomicBool,
     has_replayed: AtomicBool,
     deters_clients: AtomicBool,
     /// Whether the node has halted, or has been removed from its cluster.
@@ -64,6 +65,7 @@ impl SharedStatus {
     pub fn note_replica(&self, replica: &Replica) {
         self.note_membership(&replica.identity().membership);
         self.has_leader.store(replica.has_leader(), Relaxed);
+        self.is_leader.store(replica.is_leader(), Relaxed);
         self.has_replayed.store(replica.has_replayed(), Release);
         let identity = replica.identity();
         let is_removed = identity.has_joined
@@ -96,6 +98,11 @@ impl SharedStatus {
     /// Whether the node leads, or has heard back from its leader lately.
     pub fn has_leader(&self) -> bool {
         self.has_leader.load(Relaxed)
+    }
+
+    /// Whether the node leads, and its term. This only advises clients.
+    pub fn leadership(&self) -> (bool, u64) {
+        (self.is_leader.load(Relaxed), self.term.load(Relaxed))
     }
 
     /// Notes a committed membership, which is the replica's own or one that a client is about to be shown.

@@ -92,13 +92,17 @@ impl BatchingClient {
 impl Backend for BatchingClient {
     fn call(&self, operation: Operation) -> Call<'_> {
         match operation {
-            Operation::Claim { key, value, released } => {
+            Operation::Claim { key, value, released, sale: None } => {
                 Box::pin(self.write(key, value, true, released))
             }
             Operation::Put { key, value } => Box::pin(self.write(key, value, false, None)),
-            Operation::PutMany(_) | Operation::Delete(_) => Box::pin(async {
-                Err(CallError::NotSent("this client lacks --txn-keys and deletes".into()))
-            }),
+            Operation::Claim { .. } | Operation::PutMany(_) | Operation::Delete(_) => {
+                Box::pin(async {
+                    Err(CallError::NotSent(
+                        "this client lacks sales, --txn-keys and deletes".into(),
+                    ))
+                })
+            }
             Operation::Get(key) => Box::pin(async move {
                 let Reader { client, get, .. } = self.any_reader();
                 Ok(read_answer(&client.query(get, &[&&*key]).await.map_err(no_answer)?))

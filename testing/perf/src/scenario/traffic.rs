@@ -21,7 +21,7 @@ const SEARCH_FACTOR: f64 = 4.0;
 /// Five halvings leave bounds that are 9% apart.
 const SEARCH_STEPS: usize = 5;
 
-const UNTUNED: [(&str, &str); 14] = [
+const UNTUNED: [(&str, &str); 15] = [
     ("bursts", "--burst 3"),
     ("surge", "--burst 3 --burst-ms 2000 --burst-period-ms 5000"),
     ("five reads", "--reads 5"),
@@ -29,6 +29,7 @@ const UNTUNED: [(&str, &str); 14] = [
     ("skewed keys", "--zipf 1.5"),
     ("one key", "--mix hot --hot-keys 1"),
     ("lost claims", "--mix claims --contention 0.95"),
+    ("sales", "--mix sales"),
     ("read-heavy", "--reads 3 --scans 0.25"),
     ("contended", "--contention 0.9"),
     ("big ahead of small", "--big 0.01"),

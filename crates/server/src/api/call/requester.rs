@@ -165,13 +165,7 @@ impl Credentials {
         headers: &HeaderMap,
         clock: impl FnOnce() -> u64,
     ) -> Requester {
-        let shown = headers.get(const { HeaderName::from_static(TOKEN_KEY) });
-        let Some(shown) =
-            shown.or_else(|| headers.get(AUTHORIZATION)).map(http::HeaderValue::as_bytes)
-        else {
-            return self.without_token.clone();
-        };
-        let shown = &shown[..shown.len().min(TOKEN_BYTES_MAX)];
+        let Some(shown) = shown_token(headers) else { return self.without_token.clone() };
         let (mut last, now) = (self.last.lock(), clock());
         if let Some(last) = last.as_ref().filter(|it| *it.text == *shown && now < it.expiry) {
             return last.requester.clone();
@@ -189,6 +183,18 @@ impl Credentials {
         (self.on_new_token)(requester.principal());
         last.insert(ShownToken { text: shown.into(), requester, expiry }).requester.clone()
     }
+}
+
+fn shown_token(headers: &HeaderMap) -> Option<&[u8]> {
+    let shown = headers.get(const { HeaderName::from_static(TOKEN_KEY) });
+    let shown = shown.or_else(|| headers.get(AUTHORIZATION))?.as_bytes();
+    Some(&shown[..shown.len().min(TOKEN_BYTES_MAX)])
+}
+
+/// Metadata that shows the same token, and that holds no part of h2's read buffer.
+pub(in crate::api) fn token_alone(headers: &HeaderMap) -> HeaderMap {
+    let copy = |token| http::HeaderValue::from_bytes(token).expect("it begins a valid value");
+    shown_token(headers).map(|it| (AUTHORIZATION, copy(it))).into_iter().collect()
 }
 
 /// A token renews leases after its expiry, for as long as its user, its password and its rights last.

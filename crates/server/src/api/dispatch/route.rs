@@ -26,6 +26,7 @@ const REQUIRE_LEADER_KEY: &str = "hasleader";
 /// The method that a call names, with the few request headers that it needs.
 pub(in crate::api) enum Method {
     Kv(Kv),
+    Batch,
     Other(Handler),
 }
 
@@ -46,13 +47,14 @@ impl Method {
         }
         match kv::method(head) {
             Ok(Some(kv)) => Self::Kv(kv),
+            Ok(None) if head.uri.path() == method::BATCH => Self::Batch,
             Ok(None) => Self::Other(other(head, needs_leader)),
             Err(why) => Self::Other(Handler::refusing(why)),
         }
     }
 }
 
-fn needs_leader(head: &Parts) -> bool {
+pub(super) fn needs_leader(head: &Parts) -> bool {
     head.headers.get(REQUIRE_LEADER_KEY).is_some_and(|value| value == "true")
 }
 

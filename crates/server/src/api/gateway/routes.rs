@@ -26,10 +26,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_declared_method_has_a_path() {
+    fn every_declared_method_but_the_batched_stream_has_a_path() {
         let routed: Vec<_> = JSON_ROUTES.iter().filter_map(|(_, grpc)| describe(grpc)).collect();
         for service in DESCRIPTORS.services() {
-            for method in service.methods() {
+            for method in service.methods().filter(|it| it.name() != "Batch") {
                 assert!(routed.contains(&method), "{}", method.full_name());
             }
         }

@@ -4,6 +4,7 @@
 
 pub(super) mod auth;
 pub(in crate::api) mod backup;
+pub(super) mod batch;
 pub(super) mod cluster;
 pub(in crate::api) mod handler;
 pub(in crate::api) mod hash;
