@@ -61,6 +61,9 @@ pub enum Error {
     /// A reset to an index above [`Index::BASE_MAX`].
     #[error("{base} is too high to be the base of a log")]
     BaseTooHigh { base: Position },
+    /// One of the groups that share a log is in no state for this call.
+    #[error("group {id} {problem}")]
+    Group { id: u64, problem: &'static str },
     /// The queue is full.
     #[error("{queued_bytes} bytes are waiting for the disk: append again when it has caught up")]
     Busy { queued_bytes: u64 },

@@ -24,6 +24,12 @@ impl Meta {
     /// The limit of [`host`](Self::host): 1 MiB of data, and 64 KiB to describe it.
     pub const HOST_BYTES_MAX: usize = (1 << 20) + (64 << 10);
 
+    /// Fails if a log whose record is `saved` would refuse to [save](Op::Save) this one.
+    pub fn check_follows(&self, saved: &Self) -> Result<()> {
+        self.validate()?;
+        Ballot::of(saved).check_kept_by(self)
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         let (bytes, bytes_max) = (self.host.len(), Self::HOST_BYTES_MAX);
         if bytes > bytes_max { Err(Error::MetaTooLarge { bytes, bytes_max }) } else { Ok(()) }

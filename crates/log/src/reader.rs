@@ -44,8 +44,10 @@ pub(crate) struct Source {
 }
 
 /// A read in progress.
-struct Request {
+struct Request<'a> {
     next: Index,
+    /// Those that are wanted after `next`, unless all are.
+    later: Option<&'a [Index]>,
     through: Index,
     bytes_left: usize,
     entries: Vec<Entry>,
@@ -55,7 +57,17 @@ struct Request {
     intact_from: Option<Index>,
 }
 
-impl Request {
+impl<'a> Request<'a> {
+    fn new(next: Index, later: Option<&'a [Index]>, through: Index, bytes_left: usize) -> Self {
+        Self { next, later, through, bytes_left, entries: Vec::new(), offset: 0, intact_from: None }
+    }
+
+    fn push(&mut self, entry: Entry) {
+        self.entries.push(entry);
+        let chosen = self.later.as_mut().and_then(|later| later.split_off_first());
+        self.next = chosen.copied().unwrap_or(self.next + 1);
+    }
+
     fn is_done(&self) -> bool {
         self.next > self.through || (self.bytes_left == 0 && !self.entries.is_empty())
     }
@@ -119,15 +131,22 @@ impl Reader {
     /// `bytes_max`, at the last written entry, and before damage. If it cannot return the first, it
     /// fails with [`Error::PrefixTruncated`], [`Error::NotThere`] or [`Error::Damaged`].
     pub fn entries(&self, from: Index, through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
-        let entries = Vec::new();
-        let mut request = Request {
-            next: from,
-            through,
-            bytes_left: bytes_max,
-            entries,
-            offset: 0,
-            intact_from: None,
-        };
+        self.serve(Request::new(from, None, through, bytes_max))
+    }
+
+    /// As [`entries`](Self::entries), for only those with these `indexes`. It reads all bytes from the first to the
+    /// last, so they should lie close together.
+    ///
+    /// # Panics
+    /// Unless the indexes rise.
+    pub fn entries_at(&self, indexes: &[Index]) -> Result<Vec<Entry>> {
+        assert!(indexes.is_sorted_by(|a, b| a < b), "the indexes rise");
+        let Some((&first, later)) = indexes.split_first() else { return Ok(Vec::new()) };
+        self.serve(Request::new(first, Some(later), *later.last().unwrap_or(&first), usize::MAX))
+    }
+
+    fn serve(&self, mut request: Request) -> Result<Vec<Entry>> {
+        let through = request.through;
         let mut first_epoch = None;
         while !request.is_done() {
             let catalog = self.source.catalog.lock();
@@ -206,8 +225,8 @@ impl Reader {
         let mut scanner = Scanner::new(file, segment.id.salt, start, segment.end);
         scanner.expect_end(end.unwrap_or(segment.end));
         let bad_record = || io::Error::other("the record is missing or fails its checksum");
-        let mut reached = scanner.skip_to(request.next)?;
         while request.next <= segment.last && !request.is_done() {
+            let mut reached = scanner.skip_to(request.next)?;
             request.offset = scanner.position().offset;
             let mut record = if reached { scanner.next()? } else { None };
             // Damage costs only the records that it has hit. If each member has one bad entry in a segment,
@@ -222,8 +241,7 @@ impl Reader {
                 record.ok_or_else(|| scanner.bad_blocks.cause.take().unwrap_or_else(bad_record))?;
             let len = record.header.len - record::HEADER;
             if len <= request.bytes_left || request.entries.is_empty() {
-                request.entries.push(scanner.entry(record));
-                request.next = request.next + 1;
+                request.push(scanner.entry(record));
             }
             request.bytes_left = request.bytes_left.saturating_sub(len);
         }

@@ -16,9 +16,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_log::{Disk, Found, Handle};
+use tidemark_log::Disk;
 
-use crate::{Awaited, Start};
+use crate::{Awaited, Found, Handle, Start};
 
 /// How long a member's process may be stopped, and still count in full when it starts again.
 pub const LEASE: Duration = Duration::from_secs(30);
@@ -114,17 +114,18 @@ impl Confirmation {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_log::{Config, FaultDisk, Log, Meta};
+    use tidemark_log::{Config, FaultDisk, Meta};
 
     use super::*;
+    use crate::MemberLog;
 
     const TICK: Duration = Duration::from_millis(1);
 
-    fn open(disk: &FaultDisk, start: Start, was_confirmed: bool) -> (Confirmation, Log) {
+    fn open(disk: &FaultDisk, start: Start, was_confirmed: bool) -> (Confirmation, MemberLog) {
         let disk = Arc::new(disk.clone());
         let found = start.examine(disk.clone(), Config::new("/log", "/run")).unwrap();
         let confirmation = Confirmation::at_open(start, &found, was_confirmed, disk);
-        (confirmation, found.open(Meta::default()).unwrap())
+        (confirmation, MemberLog::accept(found, Meta::default(), || {}).unwrap())
     }
 
     /// A member that has stopped at an uptime of zero.
@@ -163,10 +164,10 @@ mod tests {
         let (mut confirmation, log) = open(&disk, Start::Moved, true);
         confirmation.vouch();
         disk.set_uptime(LEASE);
-        confirmation.advance(&log);
+        confirmation.advance(log.handle());
         assert!(matches!(confirmation.awaited::<u64>(true), Some(Awaited::Lease { .. })));
         disk.set_uptime(SIT_OUT);
-        confirmation.advance(&log);
+        confirmation.advance(log.handle());
         assert!(confirmation.is_confirmed());
         drop(log);
         assert!(open(&disk, Start::Restart, true).0.is_confirmed());

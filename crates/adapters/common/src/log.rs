@@ -3,33 +3,58 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_log::{
-    Entry, Found, Handle, Index, Log, Meta, Notice, Position, Result, Terms, Ticket,
-};
+use tidemark_log::{Entry, Index, Log, Meta, Notice, Position, Result, Terms, Ticket};
+use tidemark_log_groups::{Group, Groups};
 
-use crate::View;
-use crate::view::Recent;
+use crate::own_view::{OwnView, Recent};
+use crate::place::Unopened;
+use crate::{Found, Handle, View, handle, view};
 
-/// An open log. No method waits for the disk, and each is described at its
-/// [`Op`](tidemark_log::Op). Dropping it closes it, and waits for that.
+/// An open log. No method waits for the disk, and each is described at its [`Op`](tidemark_log::Op).
+/// Dropping it closes it and waits for that, unless others share it.
 #[derive(Debug)]
 pub struct MemberLog {
-    log: Log,
+    log: Kind,
     view: View,
+    handle: Handle,
+}
+
+#[derive(Debug)]
+enum Kind {
+    Own(Log, Arc<Mutex<Recent>>),
+    Shared(Group, #[expect(dead_code, reason = "it keeps the log open")] Arc<Groups>),
 }
 
 impl MemberLog {
-    /// As [`Found::accept`]. `wake` is called on the log's threads whenever more has become
-    /// durable, or the log has stalled or failed. It must not block.
+    /// As [`Found::accept`](tidemark_log::Found::accept). `wake` is called whenever more has become durable, or the log has
+    /// stalled or failed. It may run on any thread, and must not block.
     pub fn accept(found: Found, meta: Meta, wake: impl Fn() + Send + 'static) -> Result<Self> {
-        let recent = Arc::new(Mutex::new(Recent::new(found.terms.clone())));
-        let evicted = recent.clone();
-        let log = found.accept(meta, move |notice| match notice {
-            Notice::Written { ticket } => evicted.lock().evict(ticket),
-            Notice::Durable { .. } | Notice::Stalled { .. } | Notice::Failed(_) => wake(),
-            _ => {}
-        })?;
-        Ok(Self { view: View { recent, reader: log.reader() }, log })
+        match found.unopened {
+            Unopened::Own(own) => {
+                let recent = Arc::new(Mutex::new(Recent::new(found.terms)));
+                let evicted = recent.clone();
+                let log = own.accept(meta, move |notice| match notice {
+                    Notice::Written { ticket } => evicted.lock().evict(ticket),
+                    Notice::Durable { .. } | Notice::Stalled { .. } | Notice::Failed(_) => wake(),
+                    _ => {}
+                })?;
+                let view =
+                    view::Kind::Own(OwnView { recent: recent.clone(), reader: log.reader() });
+                let handle = handle::Kind::Own(log.handle());
+                Ok(Self { log: Kind::Own(log, recent), view: View(view), handle: Handle(handle) })
+            }
+            Unopened::Shared(shared, groups) => {
+                let wake = Mutex::new(wake);
+                let group = shared.accept(meta, move || wake.lock()())?;
+                // A start as new cannot be repeated, so its group must not vanish. Any other open can be.
+                if found.fresh {
+                    groups.flush().wait()?;
+                }
+                let view = View(view::Kind::Shared(group.handle()));
+                let handle = Handle(handle::Kind::Shared(group.handle()));
+                Ok(Self { log: Kind::Shared(group, groups), view, handle })
+            }
+        }
     }
 
     /// The log with everything submitted.
@@ -37,56 +62,80 @@ impl MemberLog {
         &self.view
     }
 
-    /// For waiting on tickets and for room, and for asking about stalls. Submit only through this
-    /// type's own methods, or the view will be wrong.
+    /// For waiting on tickets and for room, and for asking about stalls.
     pub fn handle(&self) -> &Handle {
-        &self.log
+        &self.handle
     }
 
     /// Adds entries.
     pub fn append(&mut self, entries: Vec<Entry>) -> Result<Ticket> {
-        let ticket = self.log.append(entries.clone())?;
-        self.view.recent.lock().append(ticket, entries);
-        Ok(ticket)
+        match &self.log {
+            Kind::Own(log, recent) => {
+                let ticket = log.append(entries.clone())?;
+                recent.lock().append(ticket, entries);
+                Ok(ticket)
+            }
+            Kind::Shared(group, _) => group.append(entries),
+        }
     }
 
     /// Removes the entries from `from` on.
     pub fn truncate_suffix(&mut self, from: Index) -> Result<Ticket> {
-        self.remove(|log| log.truncate_suffix(from), |terms| terms.truncate_suffix(from))
+        match &self.log {
+            Kind::Own(log, recent) => {
+                remove(recent, || log.truncate_suffix(from), |terms| terms.truncate_suffix(from))
+            }
+            Kind::Shared(group, _) => group.truncate_suffix(from),
+        }
     }
 
     /// Empties the log. Its next entry will follow `base`.
     pub fn reset(&mut self, base: Position) -> Result<Ticket> {
-        self.remove(|log| log.reset(base), |terms| *terms = Terms::new(base))
+        match &self.log {
+            Kind::Own(log, recent) => {
+                remove(recent, || log.reset(base), |terms| *terms = Terms::new(base))
+            }
+            Kind::Shared(group, _) => group.reset(base),
+        }
     }
 
     /// Hides the entries up to `through` at once. Only whole segments leave the disk, so some may
     /// be back after the next open.
     pub fn truncate_prefix(&mut self, through: Index) -> Result<Ticket> {
-        self.remove(|log| log.truncate_prefix(through, 0), |terms| terms.truncate_prefix(through))
+        match &self.log {
+            Kind::Own(log, recent) => remove(
+                recent,
+                || log.truncate_prefix(through, 0),
+                |terms| terms.truncate_prefix(through),
+            ),
+            Kind::Shared(group, _) => group.truncate_prefix(through),
+        }
     }
 
     /// Replaces the meta record.
     pub fn save(&mut self, meta: Meta) -> Result<Ticket> {
-        self.log.save(meta)
+        match &self.log {
+            Kind::Own(log, _) => log.save(meta),
+            Kind::Shared(group, _) => group.save(meta),
+        }
     }
 
     /// The log's figures for metrics.
     pub fn stats(&self) -> tidemark_log::Stats {
-        self.log.stats()
+        self.handle.stats()
     }
+}
 
-    fn remove(
-        &mut self,
-        submit: impl FnOnce(&Log) -> Result<Ticket>,
-        change: impl FnOnce(&mut Terms),
-    ) -> Result<Ticket> {
-        // Under the lock, so that no reader misses an entry on disk before the view says why.
-        let mut recent = self.view.recent.lock();
-        let ticket = submit(&self.log)?;
-        recent.remove(change);
-        Ok(ticket)
-    }
+fn remove(
+    recent: &Mutex<Recent>,
+    submit: impl FnOnce() -> Result<Ticket>,
+    change: impl FnOnce(&mut Terms),
+) -> Result<Ticket> {
+    // Under the lock, so that no reader misses an entry on disk before the view says why.
+    let mut recent = recent.lock();
+    let ticket = submit()?;
+    recent.remove(change);
+    Ok(ticket)
 }
 
 #[cfg(test)]

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use tidemark_log::{Config, Copied, Disk, Found, Log, Mode};
+use tidemark_log::{Config, Copied, Disk, Mode};
 
-use crate::{Error, Result};
+use crate::{Error, Found, Place, Result};
 
 /// How a member starts. All but `Restart` are for one start that an operator orders. A host that
 /// falls back to them by itself gives up the protection.
@@ -32,19 +32,22 @@ pub enum Start {
 }
 
 impl Start {
+    /// As [`examine_at`](Self::examine_at), in a directory of the member's own.
+    pub fn examine(self, disk: Arc<dyn Disk>, config: Config) -> Result<Found> {
+        self.examine_at(Place::own(disk, config))
+    }
+
     /// Examines a log, and refuses one that does not fit this start.
-    pub fn examine(self, disk: Arc<dyn Disk>, mut config: Config) -> Result<Found> {
-        if config.mode != Mode::Strict {
+    pub fn examine_at(self, place: Place) -> Result<Found> {
+        if place.config().mode != Mode::Strict {
             let problem = "the relaxed mode needs election rules that this Raft library lacks";
             return Err(tidemark_log::Error::Config(problem).into());
         }
-        if !disk.is_in_memory(&config.runtime_dir) {
-            return Err(Error::RuntimeDirOnDisk { dir: config.runtime_dir });
+        if !place.disk().is_in_memory(place.runtime_dir()) {
+            return Err(Error::RuntimeDirOnDisk { dir: place.runtime_dir().to_owned() });
         }
-        // A follower cannot refuse an entry, and its leader may have larger segments.
-        config.stretches_segments = true;
-        let dir = config.dir.clone();
-        let found = Log::examine(disk, config)?;
+        let dir = place.name();
+        let found = place.examine()?;
         match (self, found.fresh, found.copied) {
             (Self::New, false, _) => Err(Error::Exists { dir }),
             (Self::New, true, _)
@@ -61,9 +64,10 @@ pub(crate) mod tests {
     use std::path::Path;
 
     use tidemark_disk::Restore;
-    use tidemark_log::{FaultDisk, Meta};
+    use tidemark_log::{FaultDisk, Log, Meta};
 
     use super::*;
+    use crate::MemberLog;
 
     pub fn machine() -> FaultDisk {
         let disk = FaultDisk::new(1);
@@ -76,7 +80,7 @@ pub(crate) mod tests {
     }
 
     fn run(disk: &FaultDisk, start: Start) {
-        examine(disk, start).unwrap().accept_stepped(Meta::default()).unwrap().close().unwrap();
+        MemberLog::accept(examine(disk, start).unwrap(), Meta::default(), || {}).unwrap();
     }
 
     #[test]
@@ -122,7 +126,7 @@ pub(crate) mod tests {
         let copy = disk.copy_dir(dir).unwrap();
         let vote = Meta { term: tidemark_log::Term(5), vote: Some(2), ..Meta::default() };
         let found = examine(&disk, Start::Restart).unwrap();
-        found.accept_stepped(vote).unwrap().close().unwrap();
+        MemberLog::accept(found, vote, || {}).unwrap();
         disk.restore_dir(dir, &copy, Restore::NewFiles).unwrap();
         let refusal = examine(&disk, Start::Moved).unwrap_err();
         assert!(matches!(refusal, Error::Copied { sign: Copied::RuntimeIsAhead, .. }));

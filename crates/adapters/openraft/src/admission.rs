@@ -16,8 +16,9 @@ use openraft::RaftTypeConfig;
 use openraft::raft::VoteRequest;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::vote::{RaftLeaderId, RaftVote};
-use tidemark_log::Handle;
-use tidemark_log_member::{Awaited, Claim, Confirmation, Contradiction, History, generation};
+use tidemark_log_member::{
+    Awaited, Claim, Confirmation, Contradiction, Handle, History, generation,
+};
 
 use crate::Error;
 use crate::sign::Sign;

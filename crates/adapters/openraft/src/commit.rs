@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use openraft::RaftTypeConfig;
 use openraft::type_config::TypeConfigExt;
-use tidemark_log::{Handle, Index, Position, Term};
+use tidemark_log::{Index, Position, Term};
+use tidemark_log_member::Handle;
 
 /// How long a commit waits for a write whose ack mark would carry it.
 const DELAY: Duration = Duration::from_millis(100);
@@ -28,7 +29,7 @@ impl CommitMark {
             C::sleep(DELAY).await;
             is_sync_planned.store(false, Ordering::SeqCst);
             // The log may be closed, and the next write reports a failure.
-            _ = log.sync();
+            _ = log.flush_commit();
         }));
     }
 }

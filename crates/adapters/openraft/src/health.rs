@@ -1,6 +1,7 @@
 //! What a host can watch of a store that openraft owns.
 
-use tidemark_log::{Handle, Stats};
+use tidemark_log::Stats;
+use tidemark_log_member::Handle;
 
 /// Reports on a [`LogStore`](crate::LogStore). Clones are cheap, and none keeps the log open.
 #[derive(Clone, Debug)]

@@ -63,4 +63,4 @@ pub use reader::LogReader;
 pub use store::{LogStore, Opened};
 pub use testimony::{Question, Testimony};
 pub use tidemark_log::{self, Config, Disk, Log, RealDisk, Stats, Verdict};
-pub use tidemark_log_member::{Awaited, Error, LEASE, Result, SIT_OUT, Start};
+pub use tidemark_log_member::{Awaited, Error, LEASE, Place, Result, SIT_OUT, Start, groups};

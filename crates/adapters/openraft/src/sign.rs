@@ -5,7 +5,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidemark_log::{Config, Disk};
+use tidemark_log::Disk;
+use tidemark_log_member::Place;
 
 /// An empty directory.
 pub(crate) struct Sign {
@@ -18,10 +19,10 @@ impl Sign {
     ///
     /// A and B commit entry 10. B's volume is emptied, and B starts as new under its old id. It would then
     /// help C to lead without that entry.
-    pub fn has_run(disk: Arc<dyn Disk>, config: &Config, id: impl Display) -> Self {
+    pub fn has_run(place: &Place, id: impl Display) -> Self {
         let mut hasher = DefaultHasher::new();
-        (&config.dir, id.to_string()).hash(&mut hasher);
-        Self::new(disk, &config.runtime_dir, hasher.finish(), "member")
+        (place.name(), id.to_string()).hash(&mut hasher);
+        Self::new(place.disk(), place.runtime_dir(), hasher.finish(), "member")
     }
 
     /// The log was opened while nothing vouched for it, and its [gate](crate::Gate) has not confirmed it since.

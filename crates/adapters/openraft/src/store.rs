@@ -13,7 +13,7 @@ use openraft::vote::{RaftLeaderId, RaftVote};
 use openraft::{LogIdOptionExt, OptionalSend, RaftLogReader, RaftTypeConfig};
 use parking_lot::Mutex;
 use tidemark_log::{Config, Disk, Index, Position, Stats, Ticket, Verdict};
-use tidemark_log_member::{Confirmation, History, MemberLog, generation};
+use tidemark_log_member::{Confirmation, History, MemberLog, Place, generation};
 use tokio::sync::watch;
 
 use crate::admission::{Admission, Stored};
@@ -57,12 +57,17 @@ impl<C: RaftTypeConfig> LogStore<C> {
         config: Config,
         start: Start,
     ) -> Result<Opened<C>> {
-        Self::open_checking(Some(id), disk, config, start)
+        Self::open_at(id, Place::own(disk, config), start)
+    }
+
+    /// As [`open_as`](Self::open_as), in any place. [`Place::Shared`] lets many Raft groups share one log.
+    pub fn open_at(id: C::NodeId, place: Place, start: Start) -> Result<Opened<C>> {
+        Self::open_checking(Some(id), place, start)
     }
 
     /// As [`open_as`](Self::open_as), for a host that checks itself whose directory this is.
     pub fn open(disk: Arc<dyn Disk>, config: Config, start: Start) -> Result<Opened<C>> {
-        Self::open_checking(None, disk, config, start)
+        Self::open_checking(None, Place::own(disk, config), start)
     }
 
     /// Opens the log of the member `id` as [`Start::AcceptLoss`] describes: **it begins a new
@@ -81,7 +86,21 @@ impl<C: RaftTypeConfig> LogStore<C> {
     where
         C::Term: TryFrom<u64>,
     {
-        let opened = Self::open_for(Some(id.clone()), disk.clone(), config, Start::AcceptLoss);
+        Self::accept_loss_at(id, Place::own(disk, config), members, machine).await
+    }
+
+    /// As [`accept_loss`](Self::accept_loss), in any place.
+    pub async fn accept_loss_at(
+        id: C::NodeId,
+        place: Place,
+        members: C::Membership,
+        machine: &mut impl RaftStateMachine<C>,
+    ) -> io::Result<Self>
+    where
+        C::Term: TryFrom<u64>,
+    {
+        let disk = place.disk();
+        let opened = Self::open_for(Some(id.clone()), place, Start::AcceptLoss);
         let (Opened::Sound(mut store) | Opened::InDoubt(mut store, _)) =
             opened.map_err(io::Error::other)?;
         let term = generation::begin(store.record.term(), disk.nonce())
@@ -119,30 +138,20 @@ impl<C: RaftTypeConfig> LogStore<C> {
         Ok(store)
     }
 
-    fn open_checking(
-        id: Option<C::NodeId>,
-        disk: Arc<dyn Disk>,
-        config: Config,
-        start: Start,
-    ) -> Result<Opened<C>> {
+    fn open_checking(id: Option<C::NodeId>, place: Place, start: Start) -> Result<Opened<C>> {
         if start == Start::AcceptLoss {
             let problem = "a new cluster needs the state machine: call `LogStore::accept_loss`";
             return Err(tidemark_log::Error::Config(problem).into());
         }
-        Self::open_for(id, disk, config, start)
+        Self::open_for(id, place, start)
     }
 
-    fn open_for(
-        id: Option<C::NodeId>,
-        disk: Arc<dyn Disk>,
-        config: Config,
-        start: Start,
-    ) -> Result<Opened<C>> {
-        let (dir, runtime_dir) = (config.dir.clone(), config.runtime_dir.clone());
-        let has_run = id.as_ref().map(|id| Sign::has_run(disk.clone(), &config, id));
-        let found = start.examine(disk.clone(), config)?;
+    fn open_for(id: Option<C::NodeId>, place: Place, start: Start) -> Result<Opened<C>> {
+        let (disk, dir, runtime_dir) = (place.disk(), place.name(), place.runtime_dir().to_owned());
+        let has_run = id.as_ref().map(|id| Sign::has_run(&place, id));
+        let found = start.examine_at(place)?;
         let unconfirmed =
-            Sign::unconfirmed(disk.clone(), &runtime_dir, found.log_id().unwrap_or_default());
+            Sign::unconfirmed(disk.clone(), &runtime_dir, found.log_id.unwrap_or_default());
         if let Some(has_run) = has_run.as_ref().filter(|it| found.fresh && it.is_there()) {
             return Err(Error::HasRun { sign: has_run.path.clone() });
         }

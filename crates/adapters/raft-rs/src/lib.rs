@@ -64,4 +64,4 @@ pub use settings::Settings;
 pub use slog;
 pub use store::Store;
 pub use tidemark_log::{self, Bytes, Config, Disk, Log, Position, RealDisk, Stats, Verdict};
-pub use tidemark_log_member::{Awaited, Error, LEASE, Result, SIT_OUT, Start};
+pub use tidemark_log_member::{Awaited, Error, LEASE, Place, Result, SIT_OUT, Start, groups};

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType, Snapshot};
 use raft::{RawNode, ReadState, Ready, StateRole};
 use tidemark_log::{Config, Disk, Index, Position, Term, Ticket};
-use tidemark_log_member::{Awaited, Claim, Contradiction, generation};
+use tidemark_log_member::{Awaited, Claim, Contradiction, Place, generation};
 
 use crate::announcement::Announcement;
 use crate::members::Members;
@@ -94,9 +94,20 @@ impl Node {
         logger: &slog::Logger,
         wake: impl Fn() + Send + 'static,
     ) -> Result<Self> {
+        Self::open_at(Place::own(disk, config), start, settings, logger, wake)
+    }
+
+    /// As [`open`](Self::open), in any place. [`Place::Shared`] lets many Raft groups share one log.
+    pub fn open_at(
+        place: Place,
+        start: Start,
+        settings: impl Into<Settings>,
+        logger: &slog::Logger,
+        wake: impl Fn() + Send + 'static,
+    ) -> Result<Self> {
         let settings = settings.into();
-        let tag = disk.nonce().cast_signed() | 1;
-        let store = Store::open(disk, config, start, &settings, wake)?;
+        let tag = place.disk().nonce().cast_signed() | 1;
+        let store = Store::open(place, start, &settings, wake)?;
         let origin = store.origin.index;
         let applied = settings.persisted_state.as_ref().map_or(0, |state| state.index);
         let snapshot = (applied < origin).then(|| store.record.snapshot.clone());

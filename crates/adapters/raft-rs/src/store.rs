@@ -6,12 +6,12 @@
 //! entries that could follow the snapshot, so those are truncated before that save.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError};
 
 use raft::eraftpb::{self, ConfChangeV2, ConfState, EntryType, Snapshot, SnapshotMetadata};
 use raft::{GetEntriesContext, RaftState, Ready, StorageError};
-use tidemark_log::{Config, Disk, Index, Position, Stats, Term, Ticket, Verdict};
-use tidemark_log_member::{Confirmation, History, MemberLog, generation};
+use tidemark_log::{Index, Position, Stats, Term, Ticket, Verdict};
+use tidemark_log_member::{Confirmation, History, MemberLog, Place, generation};
 
 use crate::announcement::Succession;
 use crate::record::{Record, Standing};
@@ -72,8 +72,7 @@ impl Store {
     /// Whether the disk is `Config::queue_bytes_max` behind. The node then hands out nothing new
     /// until the disk has caught up, and the host should stop proposing.
     pub fn is_backlogged(&self) -> bool {
-        let log = self.log.handle();
-        log.queued_bytes() >= log.config().queue_bytes_max
+        self.log.handle().is_backlogged()
     }
 
     /// The last entry that has been submitted.
@@ -91,15 +90,14 @@ impl Store {
     }
 
     pub(crate) fn open(
-        disk: Arc<dyn Disk>,
-        config: Config,
+        place: Place,
         start: Start,
         settings: &Settings,
         wake: impl Fn() + Send + 'static,
     ) -> Result<Self> {
-        let (dir, id) = (config.dir.clone(), settings.raft.id);
+        let (dir, disk, id) = (place.name(), place.disk(), settings.raft.id);
         let seed_nonce = (start == Start::AcceptLoss).then(|| disk.nonce());
-        let found = start.examine(disk.clone(), config)?;
+        let found = start.examine_at(place)?;
         let mut record = Record { member: id, ..Record::default() };
         record.snapshot.mut_metadata().set_conf_state(settings.founders.clone());
         if !found.fresh {
@@ -279,7 +277,7 @@ impl Store {
     /// Has the log record the commit even if no write follows. The next poll reports a log that has failed.
     pub(crate) fn flush_commit(&mut self) {
         if std::mem::take(&mut self.is_commit_new) {
-            _ = self.log.handle().sync();
+            _ = self.log.handle().flush_commit();
         }
     }
 

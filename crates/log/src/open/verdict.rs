@@ -80,6 +80,8 @@ pub enum Loss {
         /// The last entry that may have been acknowledged.
         mark: Position,
     },
+    /// The log that this group shares with others has lost records, which may have been this group's.
+    SharedLog,
 }
 
 impl fmt::Display for Loss {
@@ -97,6 +99,7 @@ impl fmt::Display for Loss {
             Self::CacheLost => f.write_str(
                 "the log is relaxed and was not closed, and the machine may have lost power",
             ),
+            Self::SharedLog => f.write_str("the log that the groups share has lost records"),
             Self::RolledBack { mark } => {
                 write!(f, "the log is an old copy that lacks {mark}, which it had reached")
             }

@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +36,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::machine::Types;
+use crate::place::{SHARES_LOG, entries_dir, place};
 use crate::{Entry, config, new_disk, pass, sit_out};
 
 const ROUNDS: usize = 3;
@@ -284,7 +284,7 @@ impl History {
         disk: FaultDisk,
         snapshot: Option<SnapshotOf<Types, Writes>>,
     ) {
-        let opened = LogStore::open_as(id, Arc::new(disk.clone()), config(), start).unwrap();
+        let opened = LogStore::open_at(id, place(&disk, config()).unwrap(), start).unwrap();
         let (store, doubt) = match opened {
             Opened::Sound(store) => (store, None),
             Opened::InDoubt(store, doubt) => (store, Some(doubt)),
@@ -475,6 +475,11 @@ impl History {
             if self.rng.bool() && can_spare_one {
                 self.restart(&[victim], rot_tail).await;
                 counts.doubts += u32::from(self.member(victim).doubt.is_some());
+                // The mark of a shared log can lie beyond the group's last entry.
+                while SHARES_LOG.get() && self.member(victim).doubt.is_some_and(|it| !it.is_over())
+                {
+                    self.settle().await;
+                }
             } else {
                 self.restart(&members, FaultDisk::power_loss).await;
             }
@@ -497,16 +502,26 @@ impl History {
 
 /// Flips a bit in the last entry, if there is one.
 fn rot_tail(disk: &FaultDisk) {
-    if let Some(tail) = Log::inspect(Arc::new(disk.clone()), Path::new("/log")).unwrap().tail {
+    if let Some(tail) = Log::inspect(Arc::new(disk.clone()), entries_dir()).unwrap().tail {
         disk.flip_bit(&tail.path, tail.end_offset - 1).unwrap();
     }
 }
 
 #[tokio::test]
 async fn nothing_acknowledged_is_lost_and_the_cluster_serves_after_any_history() {
+    run_histories(24).await;
+}
+
+#[tokio::test]
+async fn the_same_holds_in_shared_logs() {
+    SHARES_LOG.set(true);
+    run_histories(8).await;
+}
+
+async fn run_histories(count: u64) {
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (first, mut counts) = (setting("HISTORY_SEED", 0), Counts::default());
-    for seed in first..first + setting("HISTORIES", 24) {
+    for seed in first..first + setting("HISTORIES", count) {
         println!("seed {seed}");
         let mut history = History::new(seed).await;
         if timeout(TIMEOUT, history.run(&mut counts)).await.is_err() {

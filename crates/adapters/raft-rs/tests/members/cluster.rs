@@ -17,6 +17,8 @@ use raft::eraftpb::{
 use tidemark_log::{Config, Disk, FaultDisk, Log, Verdict};
 use tidemark_log_raft_rs::{Awaited, Error, Node, Result, SIT_OUT, Settings, Start};
 
+use crate::place::{entries_dir, place};
+
 pub struct Member {
     pub disk: FaultDisk,
     pub node: Node,
@@ -81,7 +83,7 @@ pub fn open_without_waiting(disk: &FaultDisk, settings: Settings, start: Start) 
     let mut config = Config::new("/log", "/run");
     config.segment_size = 16 << 10;
     let logger = slog::Logger::root(slog::Discard, slog::o!());
-    Node::open(Arc::new(disk.clone()), config, start, settings, &logger, || {})
+    Node::open_at(place(disk, config)?, start, settings, &logger, || {})
 }
 
 pub fn open(disk: &FaultDisk, member: usize, start: Start) -> Node {
@@ -354,6 +356,6 @@ fn assert_is_backed(disk: &FaultDisk, settings: Settings, message: &Message) {
 
 /// Flips a bit in the last entry.
 pub fn rot_tail(disk: &FaultDisk) {
-    let tail = Log::inspect(Arc::new(disk.clone()), Path::new("/log")).unwrap().tail.unwrap();
+    let tail = Log::inspect(Arc::new(disk.clone()), entries_dir()).unwrap().tail.unwrap();
     disk.flip_bit(&tail.path, tail.end_offset - 1).unwrap();
 }

@@ -5,7 +5,6 @@
 //! all that was ever applied. `HISTORIES` sets the number of seeds, and `HISTORY_SEED` the first.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -16,6 +15,7 @@ use tidemark_log::{FaultDisk, Log};
 use tidemark_log_raft_rs::{SIT_OUT, Start};
 
 use crate::cluster::{Cluster, Machine, pass, rot_tail};
+use crate::place::{SHARES_LOG, entries_dir};
 
 const ROUNDS: usize = 4;
 const STEPS: usize = 120;
@@ -227,7 +227,7 @@ impl History {
     /// Damages a member's last entry. Returns whether that put it in doubt.
     fn damage(&mut self, member: usize) -> bool {
         let disk = Arc::new(self.cluster.members[member].disk.clone());
-        if Log::inspect(disk, Path::new("/log")).unwrap().tail.is_none() {
+        if Log::inspect(disk, entries_dir()).unwrap().tail.is_none() {
             return false;
         }
         // A damaged log may be shorter than the state, so this start needs a synced one.
@@ -246,6 +246,14 @@ impl History {
             // The leader must have what the victim loses.
             if self.rng.bool() && victim != leader {
                 counts.doubts += u32::from(self.damage(victim));
+                // The mark of a shared log can lie beyond the group's last entry.
+                while let Some(mark) =
+                    self.cluster.node(victim).doubt().filter(|_| SHARES_LOG.get())
+                {
+                    let last = self.cluster.node(victim).raft.raft_log.last_index();
+                    assert!(mark.index.0 < last + 100, "{mark} is far beyond {last}");
+                    self.settle();
+                }
             } else {
                 self.cut_all_power();
                 self.settle();
@@ -272,9 +280,19 @@ impl History {
 
 #[test]
 fn nothing_applied_is_lost_and_the_cluster_serves_after_any_history() {
+    run_histories(40);
+}
+
+#[test]
+fn the_same_holds_in_shared_logs() {
+    SHARES_LOG.set(true);
+    run_histories(8);
+}
+
+fn run_histories(count: u64) {
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (first, mut counts) = (setting("HISTORY_SEED", 0), Counts::default());
-    for seed in first..first + setting("HISTORIES", 40) {
+    for seed in first..first + setting("HISTORIES", count) {
         println!("seed {seed}");
         History::new(seed).run(&mut counts);
     }

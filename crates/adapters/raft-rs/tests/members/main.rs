@@ -8,6 +8,7 @@ mod histories;
 mod joining;
 mod long_log;
 mod machines;
+mod place;
 mod rolled_back;
 mod salvaged;
 

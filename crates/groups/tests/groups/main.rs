@@ -1,0 +1,7 @@
+//! What the log of many groups promises, on a disk that fails.
+
+mod crash;
+mod hostile;
+mod model;
+mod promises;
+mod rig;
