@@ -86,7 +86,9 @@ impl Groups {
         let opened_in = found.map_or(session, |it| it.header.opened_in);
         let stopped_for = match session.checked_sub(opened_in) {
             Some(0) => found.map(|_| Duration::ZERO),
-            Some(1) => self.findings.stopped_for,
+            Some(1) => {
+                self.findings.stopped_for.map(|it| it.max(self.shared.stream.longest_pause()))
+            }
             _ => None,
         };
         let (meta, terms, commit) = found
@@ -209,12 +211,28 @@ pub struct FoundGroup {
     pub terms: Terms,
     /// Whether the directory has looked like an old copy since the group was last opened.
     pub copied: Option<Copied>,
-    /// How long the log was stopped, if the runtime directory vouches for it and the last process had opened this group.
+    /// How long the log was stopped or has since stood still, if the runtime directory vouches for it and the last process had opened this group.
     pub stopped_for: Option<Duration>,
     group: Group,
 }
 
 impl FoundGroup {
+    /// Has the whole log [hold a lease](GroupHandle::hold_lease). It fails if this group has slept through a longer pause.
+    pub fn keep_lease(&self, length: Duration) -> Result<()> {
+        self.group.hold_lease(length);
+        let (paused, state) =
+            (self.group.shared.stream.longest_pause(), self.group.shared.state.lock());
+        let has_slept = state
+            .groups
+            .get(&self.group.id)
+            .is_some_and(|it| it.header.opened_in != state.stream.session);
+        if has_slept && paused > length {
+            Err(Error::LeaseLapsed { paused, lease: length })
+        } else {
+            Ok(())
+        }
+    }
+
     /// Submits `meta`, and opens or creates the group. After a crash, the next open either finds `meta`, or all that this
     /// one did. It does not wait for the disk.
     ///
@@ -398,9 +416,14 @@ impl GroupHandle {
         commit.map_or(Ok(()), |commit| self.change(Change::Commit(commit)).map(drop))
     }
 
-    /// See [`Handle::note_running`](tidemark_log::Handle::note_running).
-    pub fn note_running(&self) {
-        self.shared.stream.note_running();
+    /// See [`Handle::hold_lease`](tidemark_log::Handle::hold_lease). A lapse stops all groups.
+    pub fn hold_lease(&self, length: Duration) {
+        self.shared.stream.hold_lease(length);
+    }
+
+    /// See [`Handle::check_lease`](tidemark_log::Handle::check_lease).
+    pub fn check_lease(&self) -> Result<()> {
+        self.shared.stream.check_lease()
     }
 
     /// Whether the disk has stalled: see [`stall_threshold`](tidemark_log::Config::stall_threshold).

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::{Index, Position, Term};
 
@@ -89,6 +90,12 @@ pub enum Error {
     /// The file system failed. An open log stops, unless it was only reading.
     #[error("cannot {action} {path}: {cause}; check that path and its disk, then restart")]
     Io { action: &'static str, path: PathBuf, cause: Arc<io::Error> },
+    /// The process, its machine or its disk stood still for longer than [the host allows](crate::Handle::hold_lease).
+    #[error(
+        "this process or its disk was paused for {paused:.0?}, and its lease is {lease:.0?}: a copy may have run \
+         meanwhile, so restart it"
+    )]
+    LeaseLapsed { paused: Duration, lease: Duration },
     /// One of the log's threads, or the host's callback on it, panicked. The log stops.
     #[error("the log's {thread} thread panicked: restart, and report this")]
     Panicked { thread: &'static str },

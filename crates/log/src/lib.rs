@@ -39,6 +39,7 @@ mod error;
 mod format;
 mod handle;
 mod layout;
+mod lease;
 mod log;
 mod mark_copy;
 mod mirrored;

@@ -65,8 +65,8 @@ def openraft_original(rig: Rig) -> str:
 
 @case("raft-rs-frozen-original")
 def frozen_original(rig: Rig) -> str:
-    """B is frozen (disarmed: killed), and a copy of its disk sells a slot with A. Both stop, and B goes on. It notices no pause, so this
-    shows that a frozen process counts as a running copy."""
+    """B is frozen (disarmed: killed), and a copy of its disk sits out by the real clock and sells a slot with A. Both stop, and B
+    wakes. It must notice the pause and stop, and B and C must not forget the sale."""
     network = Network(rig)
     a, b, c = network.found()
     a.do("propose", "first")
@@ -77,8 +77,9 @@ def frozen_original(rig: Rig) -> str:
         b.stop()
     copy = RaftRs(network, b.id, founders=3)
     copy.dir, copy.runtime = shutil.copytree(b.dir, rig.root / "copy"), rig.root / "runtime-elsewhere"
-    copy.start("moved")
-    network.tick(30)
+    copy.start("moved", patient=1)
+    a.do("propose", "moved")
+    control(until(lambda: network.tick() or "moved" in copy.state().values(), 60, 0.1), "the copy does not catch up")
     c.stop()
     a.do("propose", "slot-7=alice")
     network.tick(3)
@@ -88,8 +89,9 @@ def frozen_original(rig: Rig) -> str:
     network.members[b.id] = b
     if rig.armed:
         b.proc.send_signal(signal.SIGCONT)
-    else:
-        b.start()
+        b.do("tick")
+        require("was paused" in b.said.get("error", ""), f"B goes on after its pause: {b.said}")
+    b.start()
     if c.start().lead():
         c.do("propose", "slot-7=bob")
         network.tick(3)

@@ -11,14 +11,14 @@
 //! | Confirmed | In full | It stops for longer than the lease |
 //!
 //! Sitting out takes longer than any stop that keeps a lease. So unless two copies run at the same time, a confirmed
-//! disk has missed nothing that another copy has done.
+//! disk has missed nothing that another copy has done. A pause counts as a stop: the log fails once its lease has lapsed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_log::Disk;
 
-use crate::{Awaited, Found, Handle, Start};
+use crate::{Awaited, Found, Handle, Result, Start};
 
 /// How long a member's process may be stopped, and still count in full when it starts again.
 pub const LEASE: Duration = Duration::from_secs(30);
@@ -45,7 +45,12 @@ impl Confirmation {
     /// B is copied to another machine, where it commits entry 10 with A. If its original then started and counted in
     /// full, it would elect a leader with C, which lacks that entry. The same goes for the copy, once the member has
     /// gone back to its first machine. So a member sits out even on a machine where it has run before.
-    pub fn at_open(start: Start, found: &Found, was_confirmed: bool, disk: Arc<dyn Disk>) -> Self {
+    pub fn at_open(
+        start: Start,
+        found: &mut Found,
+        was_confirmed: bool,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Self> {
         let has_lease = found.stopped_for.is_some_and(|time| time <= LEASE);
         let stage = match start {
             Start::New => Stage::Unconfirmed,
@@ -56,7 +61,10 @@ impl Confirmation {
                 is_vouched_for: start == Start::AcceptLoss,
             },
         };
-        Self { stage, disk }
+        if !matches!(stage, Stage::SittingOut { .. }) {
+            found.keep_lease(LEASE)?;
+        }
+        Ok(Self { stage, disk })
     }
 
     /// Ends the sitting out if its time is over. The member's lease on `log` counts from then.
@@ -64,7 +72,7 @@ impl Confirmation {
         if let Stage::SittingOut { until, is_vouched_for } = self.stage
             && self.disk.uptime() >= until
         {
-            log.note_running();
+            log.hold_lease(LEASE);
             self.stage = if is_vouched_for { Stage::Confirmed } else { Stage::Unconfirmed };
         }
     }
@@ -123,8 +131,8 @@ mod tests {
 
     fn open(disk: &FaultDisk, start: Start, was_confirmed: bool) -> (Confirmation, MemberLog) {
         let disk = Arc::new(disk.clone());
-        let found = start.examine(disk.clone(), Config::new("/log", "/run")).unwrap();
-        let confirmation = Confirmation::at_open(start, &found, was_confirmed, disk);
+        let mut found = start.examine(disk.clone(), Config::new("/log", "/run")).unwrap();
+        let confirmation = Confirmation::at_open(start, &mut found, was_confirmed, disk).unwrap();
         (confirmation, MemberLog::accept(found, Meta::default(), || {}).unwrap())
     }
 

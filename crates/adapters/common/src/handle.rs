@@ -1,5 +1,7 @@
 //! Waits for a member's log and asks about its health, whether the log is its own or shared.
 
+use std::time::Duration;
+
 use tidemark_log::{Position, Result, Stats, Ticket};
 use tidemark_log_groups::{GroupHandle, Wait};
 
@@ -46,8 +48,12 @@ impl Handle {
         on_either!(self, log => log.set_commit(commit));
     }
 
-    pub fn note_running(&self) {
-        on_either!(self, log => log.note_running());
+    pub fn hold_lease(&self, length: Duration) {
+        on_either!(self, log => log.hold_lease(length));
+    }
+
+    pub fn check_lease(&self) -> Result<()> {
+        on_either!(self, log => log.check_lease())
     }
 
     pub fn is_stalled(&self) -> bool {

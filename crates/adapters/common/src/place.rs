@@ -38,6 +38,16 @@ pub(crate) enum Unopened {
     Shared(Box<FoundGroup>, Arc<Groups>),
 }
 
+impl Found {
+    pub(crate) fn keep_lease(&mut self, length: Duration) -> Result<()> {
+        match &mut self.unopened {
+            Unopened::Own(found) => found.keep_lease(length),
+            Unopened::Shared(found, _) => found.keep_lease(length)?,
+        }
+        Ok(())
+    }
+}
+
 impl Place {
     /// A directory of the member's own.
     pub fn own(disk: Arc<dyn Disk>, config: Config) -> Self {

@@ -138,9 +138,17 @@ impl<C: RaftTypeConfig> Admission<C> {
 
     /// Whether the member takes no part at all.
     pub fn abstains(&self) -> bool {
-        self.confirmation.is_sitting_out()
-            || self.succession.is_some()
-            || self.contradiction.is_some()
+        self.confirmation.is_sitting_out() || self.succession.is_some() || self.check().is_err()
+    }
+
+    /// Fails if the member must never take part again without a restart.
+    pub fn check(&self) -> crate::Result<()> {
+        self.log.check_lease()?;
+        self.contradiction.clone().map_or(Ok(()), |it| Err(Error::Diverged(it)))
+    }
+
+    pub fn has_lapsed(&self) -> bool {
+        self.log.check_lease().is_err()
     }
 
     pub fn awaited(&self) -> Option<Awaited<C::NodeId>> {
@@ -156,10 +164,6 @@ impl<C: RaftTypeConfig> Admission<C> {
         let is_awaited =
             |id: &C::NodeId| !self.out_of_the_way.contains(id) && Some(id) != self.me.as_ref();
         old_members.filter(is_awaited).collect()
-    }
-
-    pub fn contradiction(&self) -> Option<Contradiction> {
-        self.contradiction.clone()
     }
 
     /// This member's claim against a rival whose old cluster had reached `old_term`.
@@ -239,9 +243,7 @@ impl<C: RaftTypeConfig> Admission<C> {
     /// Fails if the gate would have admitted no leader or candidate.
     pub fn check_takes_part(&self) -> io::Result<()> {
         self.check_attended()?;
-        if let Some(contradiction) = self.contradiction() {
-            return Err(io::Error::other(Error::Diverged(contradiction)));
-        }
+        self.check().map_err(io::Error::other)?;
         if !self.abstains() && (self.confirmation.is_confirmed() || self.bound.is_some()) {
             return Ok(());
         }

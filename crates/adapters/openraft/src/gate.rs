@@ -17,7 +17,6 @@ use openraft::{Raft, RaftTypeConfig, ServerState};
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_log_member::{Awaited, Claim, History, generation};
 
-use crate::Error;
 use crate::admission::Admission;
 use crate::succession::Succession;
 use crate::term::{pair, term_of_leader};
@@ -50,11 +49,12 @@ impl<C: RaftTypeConfig> Gate<C> {
         self.lock().awaited()
     }
 
-    /// Fails with [`Error::Diverged`] once a leader has contradicted what this member has committed.
+    /// Fails with [`Error::Diverged`](crate::Error::Diverged) once a leader has contradicted what this member has committed, and
+    /// with the log's `LeaseLapsed` after a pause that is longer than the [`LEASE`](crate::LEASE).
     ///
     /// The gate then admits nothing more. A voter stops with that error at its next campaign, but a learner has none.
     pub fn check(&self) -> crate::Result<()> {
-        self.lock().contradiction().map_or(Ok(()), |it| Err(Error::Diverged(it)))
+        self.lock().check()
     }
 
     // Off by default, because a wrong word loses committed entries. It lets a majority serve after a reboot while a
@@ -139,6 +139,10 @@ impl<C: RaftTypeConfig> Gate<C> {
     where
         C::Term: TryFrom<u64>,
     {
+        // A copy of this member may know more.
+        if self.lock().has_lapsed() {
+            return Err(Fatal::Stopped.into());
+        }
         if let Some(claim) = question.claim()
             && self.gives_way_to(raft, claim).await
         {

@@ -149,7 +149,7 @@ impl<C: RaftTypeConfig> LogStore<C> {
     fn open_for(id: Option<C::NodeId>, place: Place, start: Start) -> Result<Opened<C>> {
         let (disk, dir, runtime_dir) = (place.disk(), place.name(), place.runtime_dir().to_owned());
         let has_run = id.as_ref().map(|id| Sign::has_run(&place, id));
-        let found = start.examine_at(place)?;
+        let mut found = start.examine_at(place)?;
         let unconfirmed =
             Sign::unconfirmed(disk.clone(), &runtime_dir, found.log_id.unwrap_or_default());
         if let Some(has_run) = has_run.as_ref().filter(|it| found.fresh && it.is_there()) {
@@ -176,7 +176,8 @@ impl<C: RaftTypeConfig> LogStore<C> {
             record.doubt(exact_mark);
         }
 
-        let mut confirmation = Confirmation::at_open(start, &found, !unconfirmed.is_there(), disk);
+        let mut confirmation =
+            Confirmation::at_open(start, &mut found, !unconfirmed.is_there(), disk)?;
         if start == Start::New {
             // Only `HasRun` tells an emptied member from a new one.
             confirmation.confirm();

@@ -335,6 +335,8 @@ impl Node {
     ///
     /// An old entry that turns out to be corrupt is reported here, as the log's `Damaged` error.
     pub fn poll(&mut self) -> Result<Option<Output>> {
+        // All that leaves below rests on calls that came before this check.
+        self.store().check_lease()?;
         if self.applied == self.handed_out
             && let Some(message) = self.deferred_snapshot.take()
         {

@@ -80,6 +80,10 @@ impl Store {
         self.log.view().last()
     }
 
+    pub(crate) fn check_lease(&self) -> Result<()> {
+        Ok(self.log.handle().check_lease()?)
+    }
+
     pub(crate) fn durable_ticket(&self) -> Result<Ticket> {
         Ok(self.log.handle().durable_ticket()?)
     }
@@ -97,7 +101,7 @@ impl Store {
     ) -> Result<Self> {
         let (dir, disk, id) = (place.name(), place.disk(), settings.raft.id);
         let seed_nonce = (start == Start::AcceptLoss).then(|| disk.nonce());
-        let found = start.examine_at(place)?;
+        let mut found = start.examine_at(place)?;
         let mut record = Record { member: id, ..Record::default() };
         record.snapshot.mut_metadata().set_conf_state(settings.founders.clone());
         if !found.fresh {
@@ -112,7 +116,7 @@ impl Store {
             return Err(Error::Replaced);
         }
         let was_confirmed = record.standing == Standing::Confirmed;
-        let mut confirmation = Confirmation::at_open(start, &found, was_confirmed, disk);
+        let mut confirmation = Confirmation::at_open(start, &mut found, was_confirmed, disk)?;
         let founds_alone = start == Start::New && settings.founders.voters == [id];
         if settings.is_disk_vouched_for || founds_alone {
             confirmation.vouch();

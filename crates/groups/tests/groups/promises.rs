@@ -380,3 +380,17 @@ fn readers_see_the_right_entries_while_others_write_trim_and_carry() {
     });
     assert!(reads.into_inner() > 0 && log.stats().carried_bytes > 0);
 }
+
+#[test]
+fn pause_before_a_group_is_opened_counts_as_part_of_its_stop() {
+    let (disk, lease) = (machine(1), Duration::from_secs(30));
+    drop(group(&open(&disk), 1));
+    let log = open(&disk);
+    let found = log.examine_group(1).unwrap();
+    disk.set_uptime(2 * lease);
+    assert!(matches!(found.keep_lease(lease), Err(Error::LeaseLapsed { .. })));
+    drop(found);
+    assert_eq!(log.examine_group(1).unwrap().stopped_for, Some(2 * lease));
+    drop(log);
+    assert_eq!(open(&disk).examine_group(1).unwrap().stopped_for, None);
+}

@@ -26,6 +26,7 @@ pub(crate) use syncer::Syncer;
 pub(crate) use writer::Writer;
 
 use crate::catalog::Catalog;
+use crate::lease::Lease;
 use crate::mark_copy::MarkCopy;
 use crate::mutex::Mutex;
 use crate::op::Ballot;
@@ -50,6 +51,7 @@ pub(crate) struct Engine {
     pub stats: Mutex<Stats>,
     pub turn: Mutex<Turn>,
     pub advice: Mutex<syncer::Advice>,
+    pub lease: Mutex<Lease>,
     failure: OnceLock<Error>,
     pub shortage: shortage::ShortagePolicy,
     pub reader: Reader,
@@ -61,7 +63,7 @@ impl Engine {
         config: Config,
         (catalog, ballot): (Catalog, Ballot),
         allocator: SegmentAllocator,
-        runtime: RuntimeFile,
+        (runtime, lease): (RuntimeFile, Lease),
         mark_copy: Option<MarkCopy>,
         listener: Listener,
     ) -> Self {
@@ -88,6 +90,7 @@ impl Engine {
             stats: Mutex::default(),
             turn: Mutex::default(),
             advice: Mutex::default(),
+            lease: Mutex::new(lease),
             failure: OnceLock::new(),
             shortage: shortage::ShortagePolicy::default(),
         }
@@ -121,7 +124,14 @@ impl Engine {
 
     /// Records in the runtime directory that this process is running now.
     pub fn note_running(&self) -> Result<()> {
-        self.runtime.lock().set_ran_at(self.disk.uptime())
+        let (mut runtime, now) = (self.runtime.lock(), self.disk.uptime());
+        self.lease.lock().renew(now)?;
+        runtime.set_ran_at(now)
+    }
+
+    pub fn check_lease(&self) -> Result<()> {
+        let lease = *self.lease.lock();
+        lease.length.map_or(Ok(()), |_| lease.check(self.disk.uptime()))
     }
 
     pub fn stats(&self) -> Stats {
@@ -163,6 +173,9 @@ impl Engine {
     }
 
     pub fn notify(&self, notice: Notice) {
+        if let Err(lapse) = self.check_lease() {
+            return self.fail(lapse);
+        }
         let mut listener = self.listener.lock();
         if self.failure.get().is_none() {
             self.notice_order.lock().check(&notice);

@@ -13,6 +13,7 @@ use super::verdict::{self, Evidence, Verdict};
 use crate::error::Context;
 use crate::format::list;
 use crate::format::meta::{self, MetaRecord};
+use crate::lease::Lease;
 use crate::mirrored::{Access, MirroredFile};
 use crate::runtime::{self, RuntimeCopy, Unvouched};
 use crate::{Config, Entry, Error, Log, Meta, Notice, Position, Result, Terms, layout};
@@ -107,6 +108,8 @@ pub(super) struct RepairPlan {
     pub remembered_epoch: u64,
     /// The tail that the host wants attached.
     pub staged_tail: Option<StagedTail>,
+    /// It runs from the last process, or else from the examination.
+    pub lease: Lease,
 }
 
 impl Found {
@@ -187,14 +190,14 @@ impl Found {
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
         survey.note_verdict(&verdict, Some(&record));
         let is_salvaged = record.earlier_nonce == meta::SALVAGED;
-        let (record, trusted_nonce) = (Some(record), trusted.map(|copy| copy.nonce));
         let plan = RepairPlan {
+            lease: Lease::since(trusted.map_or_else(|| disk.uptime(), |copy| copy.ran_at)),
             disk,
             config,
             lock,
             meta_files,
-            record,
-            trusted_nonce,
+            record: Some(record),
+            trusted_nonce: trusted.map(|copy| copy.nonce),
             survey,
             damaged,
             exact_mark,
@@ -231,6 +234,7 @@ impl Found {
             Survey::empty(MirroredFile::new(&disk, &config.dir, (layout::LIST, list::MAGIC)));
         let (record, trusted_nonce, damaged) = (None, None, false);
         let plan = RepairPlan {
+            lease: Lease::since(disk.uptime()),
             disk,
             config,
             lock,
@@ -288,6 +292,12 @@ impl Found {
         self.terms = tail.terms.clone();
         plan.staged_tail = Some(tail);
         true
+    }
+
+    /// Has the log [hold a lease](crate::Handle::hold_lease) that goes on from its last process. The open fails if that has
+    /// lapsed by then, so no pause can hide between a look at [`stopped_for`](Self::stopped_for) and the open.
+    pub fn keep_lease(&mut self, length: Duration) {
+        self.plan.lease.length = Some(length);
     }
 
     /// Identifies the log and its copies, wherever they lie. A fresh log has no id yet.

@@ -49,6 +49,7 @@ impl RepairPlan {
             exact_mark,
             remembered_epoch,
             staged_tail,
+            mut lease,
         } = self;
         let dir = &config.dir;
         meta.validate()?;
@@ -97,6 +98,7 @@ impl RepairPlan {
         list.waits_for_ack_mark = config.wait_for_ack_mark;
         list.closed = false;
         let (log_id, boot_id, meta_saves) = (record.log_id, disk.boot_id(), meta_files.saves);
+        lease.renew(disk.uptime())?;
         let copy = RuntimeCopy {
             log_id,
             nonce,
@@ -104,7 +106,7 @@ impl RepairPlan {
             meta_saves,
             mark: list.mark,
             list_epoch: old_epoch,
-            ran_at: disk.uptime(),
+            ran_at: lease.ran_at,
         };
         if let Some(mark) = exact_mark {
             RuntimeFile::create(&*disk, &config.runtime_dir, RuntimeCopy { mark, ..copy })?;
@@ -137,7 +139,8 @@ impl RepairPlan {
             allocator(&*disk, dir, survey.list_files, cuts, survey.list.numbers().collect())?;
         let mark_copy = MarkCopy::open(&*disk, &config)?;
         let contents = (Catalog::new(survey.list), Ballot::of(&record.meta));
-        let engine = Engine::new(disk, config, contents, allocator, runtime, mark_copy, listener);
+        let engine =
+            Engine::new(disk, config, contents, allocator, (runtime, lease), mark_copy, listener);
         Ok((engine, Writer::new(meta_files, record), lock))
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_disk::Restore;
-use tidemark_log::{Config, Log, Meta, Mode, Op, RealDisk, Step, Unvouched, Verdict};
+use tidemark_log::{Config, Error, Log, Meta, Mode, Op, RealDisk, Step, Unvouched, Verdict};
 
 use crate::rig::{Rig, entries, fill};
 
@@ -109,4 +109,35 @@ fn a_real_tmpfs_vouches_until_it_is_emptied() {
     assert!(examine().is_vouched_for);
     drop(run);
     assert_eq!(examine().unvouched, Some(Unvouched::NoFile));
+}
+
+#[test]
+fn a_lease_that_has_lapsed_is_never_renewed_and_nothing_more_is_reported() {
+    let rig = Rig::new();
+    let log = rig.examine().unwrap().open(Meta::default()).unwrap();
+    rig.disk.set_uptime(5 * MINUTE);
+    log.hold_lease(MINUTE);
+    assert_eq!(log.longest_pause(), 5 * MINUTE);
+    rig.disk.set_uptime(6 * MINUTE);
+    log.durable(log.sync().unwrap()).wait().unwrap();
+    log.note_running();
+
+    rig.disk.set_uptime(8 * MINUTE);
+    log.note_running();
+    assert!(matches!(log.check_lease(), Err(Error::LeaseLapsed { .. })));
+    let refusal = log.sync().and_then(|ticket| log.written(ticket).wait()).unwrap_err();
+    assert!(refusal.to_string().contains("was paused for 120s"), "{refusal}");
+    drop(log);
+    assert_eq!(stopped_for(&rig), Some(2 * MINUTE));
+}
+
+#[test]
+fn a_pause_during_an_open_does_not_renew_the_lease() {
+    let rig = Rig::new();
+    drop(rig.open());
+    let mut found = rig.examine().unwrap();
+    found.keep_lease(MINUTE);
+    rig.disk.set_uptime(2 * MINUTE);
+    assert!(matches!(found.open(Meta::default()), Err(Error::LeaseLapsed { .. })));
+    assert_eq!(stopped_for(&rig), Some(2 * MINUTE));
 }

@@ -74,3 +74,21 @@ async fn copy_acknowledges_nothing_while_its_original_may_have_a_lease() {
     pass(&clone, SIT_OUT);
     machines.cluster.add(0).await;
 }
+
+#[tokio::test]
+async fn member_that_wakes_from_a_long_pause_takes_no_part_and_then_sits_out() {
+    let machines = Machines::found(3).await;
+    machines.cluster.stop(2).await.unwrap();
+    machines.disks[&2].crash();
+    let gate = machines.start_without_waiting(2, Start::Restart).await.gate;
+    assert!(gate.is_open());
+    machines.cluster.stop(3).await.unwrap();
+    pass(&machines.disks[&2], SIT_OUT);
+    assert!(gate.check().unwrap_err().to_string().contains("was paused for 31s"));
+    machines.assert_takes_no_write().await;
+
+    _ = machines.cluster.stop(2).await;
+    machines.disks[&2].crash();
+    let gate = machines.start_without_waiting(2, Start::Restart).await.gate;
+    assert!(matches!(gate.awaited(), Some(Awaited::Lease { .. })));
+}

@@ -5,6 +5,7 @@ use tidemark_log::FaultDisk;
 use tidemark_log_raft_rs::{Awaited, LEASE, SIT_OUT, Start};
 
 use crate::cluster::{Cluster, open_without_waiting, pass};
+use crate::place::SHARES_LOG;
 use crate::rolled_back::{assert_heals, running};
 
 /// Member 1 goes to the machine `next`, and sits out there if it says so. Returns the machine that it has left.
@@ -98,4 +99,21 @@ fn bare_majority_serves_at_once_after_a_stop_within_the_lease() {
         cluster.restart(member, Start::Restart, |disk| pass(disk, LEASE));
     }
     assert!(cluster.wait().is_some());
+}
+
+#[test]
+fn member_that_wakes_from_a_long_pause_stops_and_then_sits_out() {
+    for (shares_log, has_restarted) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        SHARES_LOG.set(shares_log);
+        let (mut cluster, _) = running();
+        if has_restarted {
+            cluster.restart(1, Start::Restart, |_| {});
+        }
+        pass(&cluster.members[1].disk, SIT_OUT);
+        let refusal = cluster.node(1).poll().unwrap_err().to_string();
+        assert!(refusal.contains("was paused for 31s"), "{refusal}");
+        cluster.restart_by(1, |_| {}, |disk, it| open_without_waiting(disk, it, Start::Restart));
+        assert!(matches!(cluster.node(1).awaited(), Some(Awaited::Lease { .. })));
+    }
 }
