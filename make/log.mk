@@ -1,4 +1,4 @@
-.PHONY: log-soak log-adapters-soak log-fuzz log-bench log-bench-alternatives log-bench-open log-bench-adapters log-prost
+.PHONY: log-soak log-adapters-soak log-fuzz log-bench log-bench-groups log-bench-alternatives log-bench-open log-bench-adapters log-prost
 
 CRASH_POINTS ?= 20000000
 HISTORIES ?= 500
@@ -9,6 +9,7 @@ LOGBENCH = target/release/tidemark-perf logbench --json out/logbench.jsonl
 # Random histories with a crash at every file operation. CRASH_SEED sets the first seed.
 log-soak:
 	CRASH_POINTS=$(CRASH_POINTS) cargo test --release -p tidemark-log --test crash -- --nocapture
+	CRASH_POINTS=$$(($(CRASH_POINTS) / 50)) cargo test --release -p tidemark-log-groups crash:: -- --nocapture
 
 # Random histories of a cluster on each adapter. HISTORY_SEED sets the first seed.
 log-adapters-soak:
@@ -17,6 +18,7 @@ log-adapters-soak:
 # Needs `cargo install cargo-fuzz`. The log has no unsafe code, so it runs without a sanitizer.
 log-fuzz:
 	cd crates/log && cargo fuzz run --sanitizer none open -- -max_len=120 -max_total_time=$(FUZZ_SECONDS)
+	cd crates/groups && cargo fuzz run --sanitizer none records -- -max_len=32 -max_total_time=$(FUZZ_SECONDS)
 
 # The figures of docs/log.md. Up to 12 GB of disk.
 log-bench: build
@@ -24,6 +26,14 @@ log-bench: build
 	$(LOGBENCH) latency --sizes harbor --contenders tidemark-fresh,tidemark-relaxed
 	$(LOGBENCH) throughput --seconds 2
 	$(LOGBENCH) interference
+
+# The figures of docs/groups.md, beside raft-engine and raft-log. Up to 4 GB of disk.
+log-bench-groups:
+	cp Cargo.lock testing/log-rivals/
+	cargo build --release --manifest-path testing/log-rivals/Cargo.toml
+	testing/log-rivals/run append target/log-rivals
+	LOGS='plain groups raft-engine' COUNTS=1 testing/log-rivals/run old target/log-rivals
+	LOGS='groups raft-engine' COUNTS=1000 testing/log-rivals/run old target/log-rivals
 
 # The designs that the journal compares for the log.
 log-bench-alternatives: build
