@@ -1,7 +1,8 @@
 //! Reads that must not wait for the disk give the right answer or none, and never harm the store.
 
 use tempfile::TempDir;
-use tidemark_kv::{Keys, OnMiss, Table, View};
+use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
+use tidemark_kv::{Keys, OnMiss, Request, Table, View, read, revision};
 
 use super::{History, Serial, contents, files, flip, open, put};
 use crate::Store;
@@ -77,4 +78,61 @@ fn damage_is_left_to_a_read_that_may_wait() {
         store.poll().unwrap();
         assert!(keys().is_err() && store.poll().is_err_and(|it| it.is_damage()));
     }
+}
+
+/// The cache holds a part of each table, so reads meet their first miss anywhere: in a filter, an index, a row or an undo record.
+#[test]
+fn any_range_over_half_cached_tables_gives_nothing_or_the_right_answer() {
+    const KEYS: u32 = 20_000;
+    let (dir, mut rng) = (TempDir::new().unwrap(), fastrand::Rng::with_seed(1));
+    let (mut model, store) = (Serial::default(), super::history::open(dir.path()));
+    let name = |number: u32| format!("{number:05}");
+    for round in 0..6 {
+        for _ in 0..if round == 0 { KEYS } else { KEYS / 10 } {
+            let first = rng.u32(..KEYS);
+            let (key, range_end) = (name(first).into(), name(first + rng.u32(1..200)).into());
+            let delete =
+                Request::DeleteRange(DeleteRangeRequest { key, range_end, prev_kv: false });
+            model
+                .run(&if rng.u32(..500) == 0 { delete } else { put(name(first), [7; 40].to_vec()) })
+                .unwrap();
+        }
+        store.apply(&model.log[store.progress().position.index.0 as usize..]).unwrap();
+        match round {
+            0 => store.view().database().rocks.compact_all(),
+            5 => {}
+            _ => drop(store.snapshot_and_wait().unwrap()),
+        }
+    }
+    let view = store.view();
+    for mode in MODES {
+        let mut hits = 0;
+        for round in 0..600 {
+            if round % 100 == 0 {
+                store.block_cache().resize(rng.u64(..2 << 20));
+                evict(&dir);
+            }
+            let (first, now) = (rng.u32(..KEYS / 4), revision(view.applied().index));
+            let request = Request::Range(RangeRequest {
+                key: name(first).into(),
+                range_end: if rng.bool() {
+                    name(first + rng.u32(..3000)).into()
+                } else {
+                    "".into()
+                },
+                limit: rng.i64(0..3) * 20,
+                revision: if rng.bool() { 0 } else { rng.i64(now / 2..=now) },
+                ..RangeRequest::default()
+            });
+            let (tried, waited) =
+                (view.without_waiting(mode, || read(&view, &request)), read(&view, &request));
+            assert!(
+                waited.is_ok() && tried.as_ref().is_none_or(|it| *it == waited),
+                "{mode:?}: {request:?}"
+            );
+            hits += usize::from(tried.is_some());
+        }
+        assert!((30..590).contains(&hits), "{mode:?}: {hits} hits");
+    }
+    store.poll().unwrap();
 }
