@@ -112,6 +112,8 @@ fn a_list_in_pages_scans_once_while_no_counts_are_kept() {
     }
     for end in ["\0", "25", "\0"] {
         catch_up(&store, &model);
+        // A view from before a flush is charged for stepping over the new table's rows, so none may end during the list.
+        store.snapshot_and_wait().unwrap();
         let (mut first, mut at) = (0, 0);
         while first < 30_000 {
             let (key, range_end) = (format!("{first:05}").into(), end.into());
