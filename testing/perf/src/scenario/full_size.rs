@@ -58,6 +58,7 @@ pub(super) fn steady(harness: &mut Harness) -> Result<()> {
     (0..args.nodes).try_for_each(|node| start_in(&mut nodes, node, &cgroups))?;
     nodes.wait_all_ready()?;
     harness.results.at_most_anyway("cold start, s", began.elapsed().as_secs_f64(), SERVE_S);
+    forget_first_logs(&mut nodes, &cgroups)?;
 
     let flags = format!("--cold-keys {} --computed --read-back 10000 --warm-up 0", shape.keys());
     let (length, mut minutes, mut return_s) = (harness.length(), Minutes::default(), None);
@@ -163,12 +164,9 @@ fn give_state(nodes: &mut Nodes, shape: &Shape, generated: &Path) -> Result<()> 
     nodes.wait_serving(0)?;
     all.clone().try_for_each(|node| nodes.wait_caught_up(node).map(drop))?;
     let (leader, status) = nodes.wait_for("a leader", SHORT_WAIT, Nodes::leader_now)?;
-    let ids = all.clone().map(|node| Some(nodes.status(node)?.member_id));
+    let ids = all.map(|node| Some(nodes.status(node)?.member_id));
     let ids: Vec<_> = ids.collect::<Option<_>>().context("a node is silent")?;
-    // The leader stops last, so that it hands over to nobody, and the term stands.
-    for node in all.filter(|node| *node != leader).chain([leader]) {
-        nodes.cluster.terminate(node, SHORT_WAIT);
-    }
+    stop_all(nodes, leader);
     std::thread::scope(|scope| {
         let start = |node: usize| {
             let (mount, state) =
@@ -180,6 +178,26 @@ fn give_state(nodes: &mut Nodes, shape: &Shape, generated: &Path) -> Result<()> 
         threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
     })?;
     (0..ids.len()).try_for_each(|node| nodes.evict_page_cache(node))
+}
+
+/// The leader stops last, so that it hands over to nobody, and the term stands.
+fn stop_all(nodes: &mut Nodes, leader: usize) {
+    for node in (0..nodes.cluster.nodes().len()).filter(|node| *node != leader).chain([leader]) {
+        nodes.cluster.terminate(node, SHORT_WAIT);
+    }
+}
+
+/// Restarts the nodes without the logs that they had before the graft. Those begin at the first entry, so each node
+/// would read all of its tables before it deleted them. A cluster of this size has trimmed that entry long ago.
+fn forget_first_logs(nodes: &mut Nodes, cgroups: &[Cgroup]) -> Result<()> {
+    (0..cgroups.len()).try_for_each(|node| nodes.wait_caught_up(node).map(drop))?;
+    let (leader, _) = nodes.wait_for("a leader", SHORT_WAIT, Nodes::leader_now)?;
+    stop_all(nodes, leader);
+    for node in 0..cgroups.len() {
+        remove_dir_if_present(&nodes.cluster.nodes()[node].data_dir.join("log/emptied"))?;
+        start_in(nodes, node, cgroups)?;
+    }
+    nodes.wait_all_ready().map(drop)
 }
 
 fn start_in(nodes: &mut Nodes, node: usize, cgroups: &[Cgroup]) -> Result<()> {
