@@ -31,6 +31,8 @@ const ROW_BYTES: usize = 128;
 /// many times as long as it has worked, and takes a fifth of a core.
 const BUSY_ENTRIES_PER_SECOND: f64 = 1000.0;
 const REST_FACTOR: u32 = 4;
+/// Each value takes two random reads, one after another. So a hash of this much takes about six hours.
+const STATE_GIB_MAX: u64 = 64;
 /// How long the state may take to reach a revision that has been acknowledged.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
 
@@ -55,6 +57,7 @@ async fn hash(
     wanted: i64,
 ) -> Result<HashKvResponse, Failure> {
     let present = await_present(backend, wanted).await?;
+    check_size(backend.store.stats().copy_bytes)?;
     let hash_revision = if wanted > 0 { wanted } else { present };
     let _turn = hashing.acquire().await;
     let mut hasher = Hasher::new(hash_revision);
@@ -84,6 +87,17 @@ async fn hash(
             .map_or(-1, u64::cast_signed),
         hash_revision,
     })
+}
+
+fn check_size(state_bytes: u64) -> Result<(), Failure> {
+    if state_bytes <= STATE_GIB_MAX << 30 {
+        return Ok(());
+    }
+    Err(Failure::Rejected(format!(
+        "HashKV is refused above {STATE_GIB_MAX} GiB, and this state has {} GiB. It would read every value, for \
+         many hours or days. The members keep comparing their rows, and `tidemark status` reports any difference",
+        state_bytes.div_ceil(1 << 30)
+    )))
 }
 
 /// Returns a revision that the state has reached. It covers `wanted`, or else every write acknowledged so far. A node
@@ -152,4 +166,11 @@ impl Hasher {
         }
         Ok(cost)
     }
+}
+
+#[test]
+fn a_state_that_would_take_days_is_refused_with_its_size_and_the_limit() {
+    assert!(check_size(64 << 30).is_ok());
+    let refusal = check_size(2 << 40).unwrap_err().to_string();
+    assert!(refusal.contains("above 64 GiB, and this state has 2048 GiB"), "{refusal}");
 }
