@@ -16,7 +16,7 @@ x-node: &node
   # A node hands over and answers its open calls first, and gives up on a hung disk after 45 s.
   stop_grace_period: 60s
   mem_limit: 3g
-  ulimits: {nofile: 65536}
+  ulimits: {nofile: 524288}
   tmpfs: [/tmp]
   healthcheck:
     test: [CMD, curl, --silent, --fail-with-body, --noproxy, "*", "http://127.0.0.1:2381/readyz"]

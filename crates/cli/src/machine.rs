@@ -22,8 +22,8 @@ const IDLE_CORES_MAX: f64 = 0.05;
 const BUSY_PAUSE: Duration = Duration::from_millis(25);
 const IDLE_PAUSE: Duration = Duration::from_millis(250);
 
-/// The kernel's table of this many descriptors takes 256 KiB.
-const RESERVED_DESCRIPTORS_MAX: u64 = 32 << 10;
+/// The kernel's table of this many descriptors takes 2 MiB. The blob files of 2 TB need 80,000 or more.
+const RESERVED_DESCRIPTORS_MAX: u64 = 256 << 10;
 
 /// Configures the allocator and the CPU affinity. It must be called before the first thread is
 /// started.

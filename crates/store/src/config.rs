@@ -40,8 +40,10 @@ pub struct StoreConfig {
     /// The memory for memtables, buffered blobs and the block cache. Indexes and filters are kept in that cache,
     /// so the limit holds for a state of any size, unless the cache is [resized](crate::BlockCache). It does not include the page cache.
     pub memory_bytes: usize,
-    /// How many files are kept open. A read of any other file has to open it first.
+    /// Half of this many tables are kept open. A read of any other has to open it first.
     pub open_files_max: usize,
+    /// The same for blob files, each of which takes two descriptors.
+    pub open_blob_files_max: usize,
     /// How many threads compact, at low priority. One more flushes the memtables, at normal priority.
     pub compaction_threads: usize,
     /// How many blob files are rewritten at once.
@@ -82,10 +84,14 @@ impl StoreConfig {
     /// the process may open, so raise that limit first.
     pub fn with_memory(memory_bytes: usize) -> Self {
         let files_allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+        // An open table holds some tens of KB that the cache does not account for.
+        let open_files_max = (memory_bytes / (256 * KIB)).min(files_allowed / 4).max(32);
+        let descriptors_left = (files_allowed / 4).saturating_sub(open_files_max / 2);
         Self {
             memory_bytes,
-            // An open table holds some tens of KB that the cache does not account for.
-            open_files_max: (memory_bytes / (256 * KIB)).min(files_allowed / 4).max(32),
+            open_files_max,
+            // An open blob file holds about 3 KB in the kernel.
+            open_blob_files_max: (memory_bytes / (32 * KIB)).min(descriptors_left / 2).max(8),
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),
             collection_threads: (memory_bytes / (64 * MIB)).clamp(1, 4),
             garbage_bytes_min: memory_bytes as u64 / 4,

@@ -167,6 +167,7 @@ impl File for Handle {
     fn read_at(&self, offset: u64, buf: &mut [u8]) -> io::Result<usize> {
         self.check_alignment(offset, buf)?;
         let mut state = self.looking()?;
+        state.reads += 1;
         state.inject(Fault::Read)?;
         let content = state.tree.content(self.inode)?;
         if !content.is_readable(offset, buf.len()) {

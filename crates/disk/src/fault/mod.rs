@@ -51,6 +51,7 @@ struct State {
     uptime: Duration,
     locked: BTreeSet<u64>,
     changes: u64,
+    reads: u64,
     halt_at: Option<u64>,
     /// For each kind of fault, how many such operations succeed first, and how many then fail.
     fail_in: [(u64, u64); 3],
@@ -74,6 +75,7 @@ impl FaultDisk {
             uptime: Duration::ZERO,
             locked: BTreeSet::new(),
             changes: 0,
+            reads: 0,
             halt_at: None,
             fail_in: [(0, 0); 3],
             failing: [false; 3],
@@ -153,6 +155,11 @@ impl FaultDisk {
     /// How many writes, syncs and changes of names or lengths there have been.
     pub fn changes(&self) -> u64 {
         self.0.lock().changes
+    }
+
+    /// How many reads of files there have been.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
     }
 
     /// Lets `changes` more changes through and fails everything after them, until a crash or

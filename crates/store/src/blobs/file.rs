@@ -21,7 +21,7 @@ use crate::files::durable::read_exact;
 use crate::migration::translate_slots;
 use crate::slot::{Slot, runs, runs_within};
 
-/// How many slots a search reads at a time: about a page.
+/// How many slots a search reads around its guess: about a page. It also takes the rest of the pages that those touch.
 const WINDOW_SLOTS: u64 = 140;
 /// Entries are spread evenly enough that the first or second guess usually finds a slot. After this
 /// many guesses, the search halves its range instead.
@@ -262,7 +262,8 @@ impl BlobFile {
             let share = guesses.next().map_or(0.5, guess).clamp(0.0, 1.0);
             let middle = low.0 + (share * (high.0 - low.0) as f64) as u64;
             let start = middle.saturating_sub(WINDOW_SLOTS / 2).max(low.0);
-            let end = high.0.min(start + WINDOW_SLOTS);
+            let pages = whole_pages(start..start + WINDOW_SLOTS, slot_bytes as u64);
+            let (start, end) = (pages.start.max(low.0), pages.end.min(high.0));
             let len = (end - start) as usize;
             let mut bytes = vec![0; (len + 2) * slot_bytes];
             let (from, to) = (usize::from(start == 0), len + 1 + usize::from(end < count));
@@ -333,6 +334,14 @@ impl BlobFile {
     pub fn retire(&self, trash: PathBuf, is_damaged: bool) {
         self.trash.get_or_init(|| (trash, if is_damaged { "damaged" } else { VALUES }));
     }
+}
+
+/// Widens a window to all the slots that lie, with their neighbours, in the pages that it needs anyway.
+fn whole_pages(window: Range<u64>, slot_bytes: u64) -> Range<u64> {
+    let page = BLOCK as u64;
+    let from = window.start.saturating_sub(1) * slot_bytes / page * page;
+    let to = ((window.end + 1) * slot_bytes).next_multiple_of(page);
+    window.start.min(from.div_ceil(slot_bytes) + 1)..to / slot_bytes - 1
 }
 
 /// A `.values` file that is read past the page cache, into one buffer.

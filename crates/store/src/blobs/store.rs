@@ -90,8 +90,7 @@ impl BlobStore {
     }
 
     fn new(path: &Path, list: BlobList, damage: KnownDamage, context: Arc<BlobContext>) -> Self {
-        // RocksDB gets half of the descriptors, and each blob file takes two.
-        let open_files = OpenFiles::new(context.config.open_files_max / 4);
+        let open_files = OpenFiles::new(context.config.open_blob_files_max);
         let through = list.through;
         let catalog = Arc::new(BlobCatalog::new(path, list, damage, context));
         Self {

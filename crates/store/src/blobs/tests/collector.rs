@@ -538,3 +538,31 @@ fn a_file_that_cannot_be_copied_holds_up_no_other_of_its_round() {
     assert!(node.blobs.catalog().damage().is_damaged(bad.record().number));
     assert!(node.blobs.has_file(bad.values_path().to_str().unwrap()), "it may be the last copy");
 }
+
+/// A rewrite keeps blobs at random, so that a guess of where one's slot lies is often far off.
+#[test]
+fn a_cold_value_of_a_rewritten_file_takes_one_read_of_slots_and_opens_no_file() {
+    let config = StoreConfig { memory_bytes: 256 << 20, ..config() };
+    let node = Node::new(1, config);
+    node.put(0..40_000, 130);
+    node.snapshot();
+    node.put_random(24_000, 0..40_000, 1);
+    node.snapshot();
+    node.collect(|_| {});
+    assert!(node.sizes().len() == 1 && node.bytes() < 23_000 * 130, "{:?}", node.sizes());
+
+    let blobs = super::blobs_of(&node.rows());
+    let read = |meta: &tidemark_kv::Meta| {
+        let mut value = Bytes::new();
+        let wanted = BlobRead { id: meta.value_id(), len: meta.value_len, value: &mut value };
+        node.blobs.read(&mut [wanted], &|_| panic!("nothing needs a repair")).map(|()| value)
+    };
+    read(&blobs[0].0).unwrap();
+    node.disk.set_out_of_descriptors(true);
+    let before = node.disk.reads();
+    for (meta, value) in &blobs {
+        assert_eq!(read(meta).as_ref(), Ok(value));
+    }
+    let reads = (node.disk.reads() - before) as f64 / blobs.len() as f64;
+    assert!((2.0..2.03).contains(&reads), "{reads} reads for each value");
+}
