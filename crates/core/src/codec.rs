@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tidemark_kv::{EncodedResponse, Records, Refusal, Request};
+use tidemark_kv::{EncodedResponse, Records, Refusal, Request, ResponseRef};
 use tidemark_log::Term;
 use tidemark_replica::wire::{
     Carries, Change, Electorate, Membership, MessageHeader, ReadBounds, Sample, WireEntry,
@@ -60,6 +60,7 @@ enum Header {
     EarlyAnswer { id: u64, revision: i64, once: Sample },
     StillWaiting { id: u64 },
     StillWorking { id: u64 },
+    EarlyAnswers { once: Sample },
 }
 
 /// The failures that a leader can give. As in [`Header`], new variants go last.
@@ -89,9 +90,13 @@ impl PeerMessage {
             Self::Forward { operation: Operation::Records(records), .. } => {
                 out.extend_from_slice(records.as_bytes());
             }
-            Self::Written { replies, .. } => out.extend_from_slice(replies.as_bytes()),
-            Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. }
-            | Self::EarlyAnswer { reply, .. } => {
+            Self::EarlyAnswers { replies, .. } if replies.count() == 1 => {
+                replies.iter().for_each(|(_, reply)| out.extend_from_slice(reply.body));
+            }
+            Self::Written { replies, .. } | Self::EarlyAnswers { replies, .. } => {
+                out.extend_from_slice(replies.as_bytes());
+            }
+            Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => {
                 reply.body.iter().for_each(|piece| out.extend_from_slice(piece));
             }
             Self::Ping(message) => out.put_bytes(0, message.padding()),
@@ -147,9 +152,12 @@ impl PeerMessage {
             Self::Fenced { through, cutoff } => {
                 Header::Fenced { through, cutoff: Sample::pack(&cutoff) }
             }
-            Self::EarlyAnswer { id, ref reply, once } => {
-                Header::EarlyAnswer { id, revision: reply.revision, once: Sample::pack(&once) }
-            }
+            Self::EarlyAnswers { ref replies, once } => match replies.iter().next() {
+                Some((id, ResponseRef { revision, .. })) if replies.count() == 1 => {
+                    Header::EarlyAnswer { id, revision, once: Sample::pack(&once) }
+                }
+                _ => Header::EarlyAnswers { once: Sample::pack(&once) },
+            },
             Self::NotLeader { id } => Header::NotLeader { id },
             Self::ReadIndexRequest { id, to, electorate } => {
                 Header::ReadIndexRequest { id, to, electorate: Electorate::pack(&electorate) }
@@ -258,9 +266,13 @@ impl PeerMessage {
             Header::Fence { to, first, through } => Self::Fence { to, first, through },
             Header::Fenced { through, cutoff } => Self::Fenced { through, cutoff: cutoff.unpack() },
             Header::EarlyAnswer { id, revision, once } => {
-                let reply = EncodedResponse { revision, body: vec![bytes] };
-                Self::EarlyAnswer { id, reply, once: once.unpack() }
+                let replies = Replies::of_one(id, ResponseRef { revision, body: &bytes });
+                Self::EarlyAnswers { replies, once: once.unpack() }
             }
+            Header::EarlyAnswers { once } => Self::EarlyAnswers {
+                replies: Replies::parse(bytes).ok_or(WireError("bad replies"))?,
+                once: once.unpack(),
+            },
             Header::NotLeader { id } => Self::NotLeader { id },
             Header::ReadIndexRequest { id, to, electorate } => {
                 Self::ReadIndexRequest { id, to, electorate: electorate.unpack() }
@@ -377,6 +389,8 @@ mod tests {
                  { running: 4, waiting: 5, rounds_per_second: 6 }, has_overdue_write: true }",
             ),
             (&[15, 3, 1, 0], "Offer { since: 1s }"),
+            (&[18, 5, 12, 3, 4, 1, 5, b'a'], "count: 1, first: Index(6)"),
+            (&[&[21, 3, 4, 1, 5][..], &[0; 40]].concat(), "count: 2"),
             (&[16, 5, 6, 7, 8, 1, 0, 0, 0, 1, b'a', 0, 0, 0, 0, 0], "count: 2"),
             (
                 &[17, 1, 9, 5, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, b'a'],

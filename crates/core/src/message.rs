@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_kv::EncodedResponse;
 use tidemark_log::Term;
 use tidemark_replica::{DiskId, Electorate, Message, MessageKind, ReadBounds, Sample};
 
@@ -47,10 +46,11 @@ pub enum PeerMessage {
     NextPart { id: u64 },
     /// The leader answers a forwarded call. `hash` is that of the entry at the reply's revision.
     Answer { id: u64, answer: Answer, hash: Option<u64> },
-    /// The leader answers writes of one batch, whose entries have committed. `hash` is that of the last.
+    /// The leader answers writes of one batch, whose revisions have committed. `hash` is that of the entry at the last.
     Written { replies: Replies, hash: Option<u64> },
-    /// The leader answers a write that changed nothing. That is true only once this entry has committed.
-    EarlyAnswer { id: u64, reply: EncodedResponse, once: Sample },
+    /// The leader answers writes that changed nothing. That is true only once this entry has committed. Before cluster
+    /// version 12, a message has one reply.
+    EarlyAnswers { replies: Replies, once: Sample },
     /// The call certainly has not been written, and the follower may route it again.
     NotLeader { id: u64 },
     /// A follower asks the leader not to propose its writes with the ids `first..=through`.
@@ -71,7 +71,7 @@ impl PeerMessage {
         match self {
             Self::Replica(message) => message.is_bulk(),
             Self::Ping(message) => message.is_bulk(),
-            Self::Forward { .. } | Self::Cancel { .. } | Self::EarlyAnswer { .. } => true,
+            Self::Forward { .. } | Self::Cancel { .. } | Self::EarlyAnswers { .. } => true,
             Self::Part { bytes, .. } => bytes.len() > PART_BYTES_MAX,
             Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => {
                 reply.body_len() > PART_BYTES_MAX
@@ -99,7 +99,7 @@ impl PeerMessage {
 
     /// Whether it gives the outcome of any forwarded call.
     pub fn is_answer(&self) -> bool {
-        matches!(self, Self::Answer { .. } | Self::Written { .. } | Self::EarlyAnswer { .. })
+        matches!(self, Self::Answer { .. } | Self::Written { .. } | Self::EarlyAnswers { .. })
     }
 
     /// About how much memory it holds.
@@ -109,9 +109,10 @@ impl PeerMessage {
                 Self::Replica(message) => message.payload_bytes(),
                 Self::Ping(message) => message.padding(),
                 Self::Forward { operation, .. } => operation.request_bytes(),
-                Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. }
-                | Self::EarlyAnswer { reply, .. } => reply.body_len(),
-                Self::Written { replies, .. } => replies.as_bytes().len(),
+                Self::Answer { answer: Ok(Reply::Encoded(reply, _)), .. } => reply.body_len(),
+                Self::Written { replies, .. } | Self::EarlyAnswers { replies, .. } => {
+                    replies.as_bytes().len()
+                }
                 Self::Part { bytes, .. } => bytes.len(),
                 _ => 0,
             }

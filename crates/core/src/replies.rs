@@ -1,4 +1,4 @@
-//! The replies to a batch of forwarded writes, in the bytes in which they go back.
+//! The replies to some writes of one batch, in the bytes in which they go back.
 //!
 //! ```text
 //! replies = (id revision length body)*      of 8, 8 and 4 bytes, little-endian
@@ -8,7 +8,7 @@ use bytes::{Buf, BufMut, Bytes};
 use tidemark_kv::ResponseRef;
 use tidemark_log::Index;
 
-/// The replies to writes that have each become an entry, in the order of those entries.
+/// The replies to writes that have each become an entry, or of which none has, in the order of their revisions.
 #[derive(Clone, Debug)]
 pub struct Replies {
     bytes: Bytes,
@@ -26,13 +26,31 @@ fn take_reply<'a>(rest: &mut &'a [u8]) -> Option<(u64, ResponseRef<'a>)> {
     Some((id, ResponseRef { revision, body }))
 }
 
+/// Gathers replies, in memory that it uses again.
+#[derive(Default)]
+pub(crate) struct Gathering(Vec<u8>);
+
+impl Gathering {
+    pub fn add(&mut self, id: u64, response: ResponseRef<'_>) {
+        self.0.put_u64_le(id);
+        self.0.put_i64_le(response.revision);
+        self.0.put_u32_le(response.body.len() as u32);
+        self.0.put_slice(response.body);
+    }
+
+    /// Removes the replies so far, if there are any.
+    pub fn take(&mut self) -> Option<Replies> {
+        let replies = Replies::parse(Bytes::copy_from_slice(&self.0));
+        self.0.clear();
+        replies
+    }
+}
+
 impl Replies {
-    /// Appends one reply to what [`Self::parse`] reads.
-    pub(crate) fn encode(id: u64, response: ResponseRef<'_>, out: &mut Vec<u8>) {
-        out.put_u64_le(id);
-        out.put_i64_le(response.revision);
-        out.put_u32_le(response.body.len() as u32);
-        out.put_slice(response.body);
+    pub(crate) fn of_one(id: u64, response: ResponseRef<'_>) -> Self {
+        let mut one = Gathering::default();
+        one.add(id, response);
+        one.take().expect("it has one")
     }
 
     /// Returns `None` if there are no replies, or the last is cut short.
@@ -45,7 +63,7 @@ impl Replies {
         rest.is_empty().then_some(Self { bytes, count, first, last })
     }
 
-    /// Each reply, with the id under which its write was forwarded.
+    /// Each reply, with the id of its write.
     pub fn iter(&self) -> impl Iterator<Item = (u64, ResponseRef<'_>)> {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || take_reply(&mut rest))

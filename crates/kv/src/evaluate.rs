@@ -194,8 +194,8 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
 
     fn put(&mut self, request: &Put<'r>) -> Result<PutResponse, Refusal> {
         lease::check_open(&self.before, request.lease)?;
-        let mod_revision = revision(self.next_index());
-        let (key, ordinal) = (request.key, self.effects.list.len() as u32);
+        let id = ValueId { index: self.next_index(), ordinal: self.effects.list.len() as u32 };
+        let key = request.key;
         let copy = copy_to(self.arena);
         let (keys, budget) = self.now(Span::Key(key));
         let describe =
@@ -215,15 +215,8 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
             Some(old) => copy(&keys.value(key, old)?),
             None => request.value,
         };
-        let meta = Meta {
-            create_revision: old.map_or(mod_revision, |old| old.create_revision),
-            mod_revision,
-            renumbered_by: 0,
-            ordinal,
-            version: old.map_or(1, |old| old.version + 1),
-            value_len: value.len(),
-            lease: old.filter(|_| request.ignore_lease).map_or(request.lease, |old| old.lease),
-        };
+        let lease = old.filter(|_| request.ignore_lease).map_or(request.lease, |old| old.lease);
+        let meta = Meta { lease, ..Meta::of_put(old, id, value.len()) };
         if request.ignore_lease {
             lease::check_not_closed(&self.before, meta.lease)?;
         }

@@ -23,6 +23,7 @@
 //! - Give a write's response only when that index is committed in this term, and any other
 //!   outcome only when `saw` is committed and leadership is confirmed.
 
+mod blind_put;
 pub(crate) mod conflicts;
 pub(crate) mod contended_step;
 pub(crate) mod draft;
@@ -31,6 +32,7 @@ pub(crate) mod overlay;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::slice::from_ref;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bumpalo::Bump;
@@ -178,6 +180,8 @@ pub struct Sequencer {
     arena: Bump,
     /// The body of the last response, at the end of a buffer that is kept for its memory.
     response: Vec<u8>,
+    /// The last list of a blind put, likewise.
+    list: Vec<u8>,
     /// The work since the last [`Self::take_spent`].
     spent: Cell<Cost>,
 }
@@ -203,6 +207,7 @@ impl Sequencer {
             chunks: Chunks::default(),
             arena: Bump::new(),
             response: Vec::new(),
+            list: Vec::new(),
             spent: Cell::default(),
         }
     }
@@ -242,6 +247,20 @@ impl Sequencer {
             _ => self.tickets.push_back((self.applied, 1)),
         }
         ReadTicket { sequencer: self.id, applied: self.applied }
+    }
+
+    /// Another ticket like this one, for a part of its batch that is ordered by itself.
+    pub fn share(&mut self, ticket: &ReadTicket) -> ReadTicket {
+        if let Some(count) = self.count_of(ticket) {
+            *count += 1;
+        }
+        ReadTicket { ..*ticket }
+    }
+
+    /// How many tickets like this one are outstanding, unless it is another sequencer's.
+    fn count_of(&mut self, ticket: &ReadTicket) -> Option<&mut usize> {
+        let at = self.tickets.partition_point(|&(applied, _)| applied < ticket.applied);
+        (ticket.sequencer == self.id).then(|| &mut self.tickets[at].1)
     }
 
     /// Orders a batch that has only `request`, without a heading, and takes back its ticket.
@@ -299,25 +318,23 @@ impl Sequencer {
             return Outcome::Refused { refusal: Refusal::Stale, saw };
         }
         if number == 0 {
-            batch.lists.warm(&batch.prepared, self.overlay.rows());
+            batch.lists.survey(&batch.prepared, self.overlay.rows(), at);
         }
         if let Err(refusal) = self.confirm_rights(batch.judged(number), &request) {
             return Outcome::Refused { refusal, saw };
         }
-        match &mut batch.prepared[number] {
-            Some(write) if self.may_take_as_it_is(&batch.lists, write, at, turn.index) => {
-                self.take_prepared(&batch.lists, write, at, turn)
-            }
-            _ => {
-                let rows = batch.rows[number].as_ref().map_err(|refusal| *refusal);
-                let outcome = rows.and_then(|rows| self.evaluate_here(rows, &request()?, turn));
-                if let Ok(Outcome::Write { effects, .. }) = &outcome {
-                    let cost = self.policy.note(turn.index, effects, batch.judged(number));
-                    self.spend(cost);
-                }
-                outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
-            }
+        if let Some(write) = &mut batch.prepared[number]
+            && let Some(outcome) = self.take_prepared(&batch.lists, write, at, turn)
+        {
+            return outcome;
         }
+        let rows = batch.rows[number].as_ref().map_err(|refusal| *refusal);
+        let outcome = rows.and_then(|rows| self.evaluate_here(rows, &request()?, turn));
+        if let Ok(Outcome::Write { effects, .. }) = &outcome {
+            let cost = self.policy.note(turn.index, effects, batch.judged(number));
+            self.spend(cost);
+        }
+        outcome.unwrap_or_else(|refusal| Outcome::Refused { refusal, saw })
     }
 
     /// Judges a write again, if the entries since its view could change its verdict.
@@ -361,32 +378,44 @@ impl Sequencer {
     ///
     /// Two claims are prepared side by side, and each finds the slot free. If both were taken as they
     /// are, it would be sold twice.
-    fn may_take_as_it_is(&self, lists: &Lists, write: &Prepared, at: Index, index: Index) -> bool {
-        let fits = write.effects_len <= self.entry_bytes_max && have_one_length(at, index);
-        mutant!(IgnoreOverlay => return fits);
-        fits && !lists.names(write).iter().any(|&row| self.overlay.rows().may_change_after(row, at))
+    fn still_stands(&self, lists: &Lists, write: &Prepared, at: Index) -> bool {
+        mutant!(IgnoreOverlay => return true);
+        !lists.is_stale(write, self.overlay.rows(), at)
     }
 
+    /// Returns `None` if the request must be evaluated again.
     fn take_prepared(
         &mut self,
         lists: &Lists,
         write: &mut Prepared,
         at: Index,
         Turn { index, heading, reply_bytes_max }: Turn,
-    ) -> Outcome<(i64, usize)> {
-        let saw = index - 1;
+    ) -> Option<Outcome<(i64, usize)>> {
+        let moved = if self.still_stands(lists, write, at) {
+            None
+        } else {
+            let put = write.is_blind_put.then(|| (write.effects(), lists.changes(write)[0]))?;
+            Some(blind_put::follow_overlay(put, self.overlay.rows(), (at, index), &mut self.list)?)
+        };
+        let list = moved.map(|_| &self.list[..]);
+        let bytes_at_most = write.effects_len() + list.map_or(0, <[u8]>::len);
+        if bytes_at_most > self.entry_bytes_max || !have_one_length(at, index) {
+            return None;
+        }
+        let (saw, is_written) = (index - 1, write.effects_len() > 0);
         lists.copy_body(write, saw.0 - at.0, &mut self.response);
-        let revision = revision(if write.effects_len > 0 { index } else { saw });
+        let revision = revision(if is_written { index } else { saw });
         let encoded = ResponseRef { revision, body: &self.response };
         let (bytes, response) = (encoded.encoded_len(), (revision, encoded.body.len()));
         if bytes > reply_bytes_max {
-            return Outcome::ReplyTooLarge { bytes };
+            return Some(Outcome::ReplyTooLarge { bytes });
         }
-        let Some(effects) = lists.take_payload(write, heading, encoded, &mut self.chunks) else {
-            return Outcome::Read { response, saw };
-        };
-        self.lay_over(index, &effects, lists.changes(write));
-        Outcome::Write { effects, response }
+        if !is_written {
+            return Some(Outcome::Read { response, saw });
+        }
+        let effects = lists.take_payload(write, (heading, encoded), list, &mut self.chunks);
+        self.lay_over(index, &effects, moved.as_ref().map_or(lists.changes(write), from_ref));
+        Some(Outcome::Write { effects, response })
     }
 
     /// Like [`Self::take_prepared`], for a write that has yet to be evaluated.
@@ -619,11 +648,8 @@ impl Sequencer {
     /// Takes back the ticket of a batch, of which no more will be ordered.
     #[expect(clippy::needless_pass_by_value, reason = "a ticket is handed back once")]
     pub fn abandon(&mut self, ticket: ReadTicket) {
-        if ticket.sequencer != self.id {
-            return;
-        }
-        let at = self.tickets.partition_point(|&(applied, _)| applied < ticket.applied);
-        self.tickets[at].1 -= 1;
+        let Some(count) = self.count_of(&ticket) else { return };
+        *count -= 1;
         while self.tickets.pop_front_if(|(_, count)| *count == 0).is_some() {}
         self.prune();
     }

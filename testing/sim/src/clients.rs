@@ -37,6 +37,11 @@ pub const LARGE_REPLY_BYTES_MAX: usize = 1 << 20;
 pub enum RequestKind {
     /// Overwrite it, and learn what it held.
     Put,
+    /// Overwrite it, and learn nothing.
+    BlindPut,
+    /// Overwrite it under this lease.
+    #[cfg(test)]
+    Hold(i64),
     /// Take it if it is free, or else learn who has it.
     Claim,
     /// Free it if it is taken.
@@ -59,7 +64,8 @@ impl RequestKind {
     fn draw(rng: &mut Rng) -> Self {
         match rng.u8(..20) {
             0 if rng.u8(..8) == 0 => Self::PutAndList,
-            0..4 => Self::Put,
+            0..2 => Self::Put,
+            2..4 => Self::BlindPut,
             4..8 => Self::Claim,
             8..11 => Self::Release,
             11 => Self::Renew,
@@ -215,6 +221,9 @@ impl Clients {
             RangeRequest { key: "a".into(), range_end: "{".into(), ..RangeRequest::default() };
         match kind {
             RequestKind::Put => Request::Put(PutRequest { prev_kv: true, ..put }),
+            RequestKind::BlindPut => Request::Put(put),
+            #[cfg(test)]
+            RequestKind::Hold(lease) => Request::Put(PutRequest { lease, ..put }),
             RequestKind::Claim => {
                 let owner = RangeRequest { key: key.clone(), ..RangeRequest::default() };
                 txn(vec![is_free(key)], vec![Op::RequestPut(put)], vec![Op::RequestRange(owner)])

@@ -54,7 +54,7 @@ variants! {
     Change { Add, Promote, Remove, FinishUpgrade }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,
-        StillWaiting, StillWorking, EarlyAnswer, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
+        StillWaiting, StillWorking, EarlyAnswers, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
     }
     PingMessage { Ping, Pong, Challenge, Offer }
     MessageKind {

@@ -6,15 +6,15 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 use tidemark_replica::Round;
 
-use crate::call::{Answer, Call};
+use crate::call::Call;
+use crate::writes::Unchanged;
 
 /// Something that waits for a round of confirmation.
 pub(crate) enum Waiter {
     /// A read. Its read index is the commit index at the end of the wait.
     Read(Call),
-    /// A write that changed nothing, such as a claim on a slot that is taken. Its answer reflects
-    /// the entries up to `saw`.
-    NoOpWrite { call: Call, saw: Index, answer: Box<Answer> },
+    /// Writes that changed nothing, such as claims on a slot that is taken.
+    NoOpWrites(Unchanged),
 }
 
 /// The waiters in the order of their rounds. `R` is a parameter only so that tests can make rounds.
@@ -32,7 +32,7 @@ impl<R: Copy + Ord> Confirmations<R> {
     pub fn push(&mut self, round: R, waiter: Waiter) {
         match waiter {
             Waiter::Read(..) => self.reads.push_back((round, waiter)),
-            Waiter::NoOpWrite { .. } => self.no_op_writes.push_back((round, waiter)),
+            Waiter::NoOpWrites(_) => self.no_op_writes.push_back((round, waiter)),
         }
     }
 
@@ -48,9 +48,9 @@ impl<R: Copy + Ord> Confirmations<R> {
     /// Removes a waiter whose time is up. A round that fails ends the term, but one that waits for a
     /// commit can take as long as a disk hangs.
     pub fn pop_expired(&mut self, now: u64) -> Option<Waiter> {
-        let is_expired = |(_, waiter): &mut (R, Waiter)| {
-            let (Waiter::Read(call) | Waiter::NoOpWrite { call, .. }) = waiter;
-            call.is_expired(now)
+        let is_expired = |(_, waiter): &mut (R, Waiter)| match waiter {
+            Waiter::Read(call) => call.is_expired(now),
+            Waiter::NoOpWrites(it) => it.writes.batch.deadline() <= now,
         };
         let expired = self.reads.pop_front_if(is_expired);
         expired.or_else(|| self.no_op_writes.pop_front_if(is_expired)).map(|(_, waiter)| waiter)
@@ -80,7 +80,7 @@ fn is_leadership_confirmed<R: Copy + Ord>(round: R, confirmed: R) -> bool {
 fn saw_only_committed(waiter: &Waiter, committed: Index) -> bool {
     mutant!(AnswerFromUncommitted => return true);
     match waiter {
-        Waiter::NoOpWrite { saw, .. } => *saw <= committed,
+        Waiter::NoOpWrites(writes) => writes.saw <= committed,
         Waiter::Read(..) => true,
     }
 }
@@ -92,11 +92,7 @@ mod tests {
     use crate::testing::{DEADLINE, read, write};
 
     fn no_op_write(saw: u64) -> Waiter {
-        Waiter::NoOpWrite {
-            call: write(1),
-            saw: Index(saw),
-            answer: Box::new(Err(Failure::Overloaded)),
-        }
+        Waiter::NoOpWrites(Unchanged::of(write(1), Index(saw), Err(Failure::Overloaded)))
     }
 
     #[test]

@@ -1,20 +1,20 @@
 //! Gives a write that changed nothing, such as a lost claim, the same three hops as one that has an entry.
 //!
-//! The leader sends such an answer along with the next entry that it proposes. The follower holds it until
+//! The leader sends such answers along with an entry that it proposes afterwards, in the same batch or the next. The follower holds it until
 //! that entry has committed, which it can count for itself. The leader still answers as usual once it has
 //! confirmed the answer, so an early one may be dropped at any time.
 
 use std::collections::VecDeque;
 
-use tidemark_kv::EncodedResponse;
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
-use tidemark_replica::{Name, Replica, Sample};
+use tidemark_replica::{ClusterVersion, Name, Replica, Sample};
 
 use super::Router;
-use crate::call::{Answer, Call, Origin, Reply};
+use crate::call::Origin;
 use crate::message::PeerMessage;
-use crate::reply_memory::SMALL_REPLY_BYTES_MAX;
+use crate::replies::Replies;
+use crate::writes::{Batch, Unchanged};
 
 #[derive(Default)]
 pub(super) struct EarlyAnswers {
@@ -26,8 +26,7 @@ pub(super) struct EarlyAnswers {
 
 struct Early {
     peer: Name,
-    id: u64,
-    reply: EncodedResponse,
+    replies: Replies,
     /// The tick at which it began to wait.
     since: u64,
 }
@@ -42,31 +41,39 @@ impl EarlyAnswers {
 }
 
 impl Router {
-    /// Takes the answer to a write that has just been evaluated, and has changed nothing.
+    /// Takes the answers to writes that have just been evaluated, and have changed nothing.
     ///
-    /// A large one is not sent early. Its second copy would wait among the appends, where no reservation counts it.
-    pub(super) fn answer_early(&mut self, replica: &Replica, call: &Call, answer: &Answer) {
-        let (Origin::Peer(peer, id), true) = (&call.origin, self.should_followers_count()) else {
+    /// Only short replies are sent early. The second copy of a long one would wait among the appends, where no reservation
+    /// counts it.
+    pub(super) fn answer_early(&mut self, replica: &Replica, writes: &Unchanged, first_new: Index) {
+        let Some(replies) = writes.replies.as_ref().filter(|_| self.should_followers_count())
+        else {
             return;
         };
-        let reply = match answer {
-            Ok(Reply::Encoded(it, _)) if it.body_len() <= SMALL_REPLY_BYTES_MAX => it.clone(),
-            _ => return,
+        let once =
+            Position { term: replica.term(), index: confirming_entry(writes.saw, first_new) };
+        let mut send = |peer, replies| {
+            self.early_answers.unsent.push_back((once, Early { peer, replies, since: self.now }));
         };
-        let next = Position { term: replica.term(), index: replica.next_index() };
-        let early = Early { peer: peer.clone(), id: *id, reply, since: self.now };
-        self.early_answers.unsent.push_back((next, early));
+        match &*writes.writes.batch {
+            Batch::Forwarded(it)
+                if replica.identity().membership.version >= ClusterVersion::THIRD =>
+            {
+                send(it.sender.clone(), replies.clone());
+            }
+            batch => {
+                for (id, reply) in replies.iter() {
+                    if let Origin::Peer(peer, id) = batch.origin(batch.number_of(id)) {
+                        send(peer, Replies::of_one(id, reply));
+                    }
+                }
+            }
+        }
     }
 
-    pub(super) fn hold_early_answer(
-        &mut self,
-        from: &Name,
-        id: u64,
-        reply: EncodedResponse,
-        once: Sample,
-    ) {
-        if self.forwards.is_open(id) {
-            let early = Early { peer: from.clone(), id, reply, since: self.now };
+    pub(super) fn hold_early_answers(&mut self, from: &Name, replies: Replies, once: Sample) {
+        if replies.iter().any(|(id, _)| self.forwards.is_open(id)) {
+            let early = Early { peer: from.clone(), replies, since: self.now };
             self.early_answers.held.push_back((once, early));
         }
     }
@@ -74,20 +81,31 @@ impl Router {
     pub(super) fn poll_early_answers(&mut self, replica: &Replica) {
         while let Some(&(position, _)) = self.early_answers.unsent.front()
             && let Some(hash) = replica.hash_at(position.index)
-            && let Some((_, Early { peer, id, reply, .. })) = self.early_answers.unsent.pop_front()
+            && let Some((_, Early { peer, replies, .. })) = self.early_answers.unsent.pop_front()
         {
             let once = Sample { position, hash: Some(hash) };
-            self.outbox.send(peer, PeerMessage::EarlyAnswer { id, reply, once });
+            self.outbox.send(peer, PeerMessage::EarlyAnswers { replies, once });
         }
         let committed = replica.committed().index;
-        while let Some((once, Early { peer, id, reply, .. })) =
+        while let Some((once, Early { peer, replies, .. })) =
             self.early_answers.held.pop_front_if(|(once, _)| is_due(*once, committed))
         {
             if is_confirmed(replica, once) {
-                self.take_answer(&peer, id, Ok(reply.into()));
+                for (id, reply) in replies.iter() {
+                    self.take_answer(&peer, id, Ok(reply.to_encoded().into()));
+                }
             }
         }
     }
+}
+
+/// The entry that an early answer waits for is no earlier than what it `saw`, and was proposed after its call had arrived.
+///
+/// A has committed the sale of a slot, and is cut off with B. The others elect C, which frees the slot. If A's word that the
+/// slot is taken waited only for the sale, B would pass it on at once.
+fn confirming_entry(saw: Index, first_new: Index) -> Index {
+    mutant!(AnswerEarlyWithoutNewEntry => return saw);
+    saw.max(first_new)
 }
 
 fn is_due(once: Sample, committed: Index) -> bool {
@@ -95,7 +113,7 @@ fn is_due(once: Sample, committed: Index) -> bool {
     once.position.index <= committed
 }
 
-/// An early answer is true once the very entry that its leader proposed next has committed. All that the
+/// An early answer is true once the very entry that its leader has named has committed. All that the
 /// answer saw has then committed, and a quorum was in that term after the call had begun.
 ///
 /// A proposes a sale, refuses a second claim on the slot, and is deposed. The sale is lost. No order of

@@ -80,8 +80,8 @@ impl Router {
                     }
                 }
             }
-            PeerMessage::EarlyAnswer { id, reply, once } => {
-                self.hold_early_answer(from, id, reply, once);
+            PeerMessage::EarlyAnswers { replies, once } => {
+                self.hold_early_answers(from, replies, once);
             }
             PeerMessage::NotLeader { id } => match self.forwards.take_back(from, id) {
                 Some(call) if replica.leader().is_some_and(|leader| leader.name != *from) => {

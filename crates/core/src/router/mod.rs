@@ -35,6 +35,7 @@ use crate::leases::Stopwatch;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::reads::{ApplyWaits, Confirmations, PastReads, ReadIndexRequests, ShownByPeers};
+use crate::replies::Gathering;
 use crate::reply_memory::ReplyMemory;
 use crate::round::Round;
 use crate::writes::{Drafting, Fences, Limits, Proposals, Writes};
@@ -64,6 +65,9 @@ pub(crate) struct Router {
     stopwatch: Stopwatch,
     last_grant: Index,
     fences: Fences,
+    /// The replies of the batch that is being ordered: to its entries, and to the writes that change nothing.
+    written: Gathering,
+    unchanged: Gathering,
     proposals: Proposals,
     confirmations: Confirmations,
     early_answers: EarlyAnswers,
@@ -100,6 +104,8 @@ impl Router {
             stopwatch: Stopwatch::default(),
             last_grant: Index(0),
             fences: Fences::default(),
+            written: Gathering::default(),
+            unchanged: Gathering::default(),
             proposals: Proposals::new(),
             confirmations: Confirmations::new(),
             early_answers: EarlyAnswers::default(),

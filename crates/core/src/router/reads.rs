@@ -27,7 +27,7 @@ impl Router {
         while let Some(waiter) = self.confirmations.pop_ready(confirmed, committed) {
             match waiter {
                 Waiter::Read(call) => self.await_state(committed, call),
-                Waiter::NoOpWrite { call, answer, .. } => self.answer(call.origin, *answer),
+                Waiter::NoOpWrites(writes) => self.answer_unchanged(replica, writes),
             }
         }
         while let Some((resolution, calls)) =
@@ -141,7 +141,8 @@ impl Router {
 
     pub(super) fn abandon_confirmation(&mut self, replica: &mut Replica, waiter: Waiter) {
         match waiter {
-            Waiter::Read(call) | Waiter::NoOpWrite { call, .. } => self.route(replica, call),
+            Waiter::Read(call) => self.route(replica, call),
+            Waiter::NoOpWrites(it) => self.route_all(replica, it.writes.into_calls()),
         }
     }
 

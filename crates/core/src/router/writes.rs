@@ -1,12 +1,12 @@
 //! Moves a leader's writes from its queue through evaluation to a proposal, and answers them.
 
-use tidemark_kv::{Command, Draft, Heading, Prefetched, Request, Source, Turn};
+use tidemark_kv::{Command, Draft, Prefetched, Request, ResponseRef};
 use tidemark_log::Index;
 use tidemark_replica::{ELECTION_TICKS, Replica, Sample};
 
 use super::{Router, context_of};
 use crate::admin;
-use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, Operation};
+use crate::call::{CALL_TICKS_MAX, Call, Operation};
 use crate::first_version::serves_nothing;
 use crate::message::PeerMessage;
 use crate::output::Output;
@@ -14,11 +14,9 @@ use crate::reads::Waiter;
 use crate::replies::Replies;
 use crate::reply_memory::SMALL_REPLY_BYTES_MAX;
 use crate::writes::{
-    self, Batch, Decided, Decision, Drafting, Evaluation, Forwarded, Ordering, Unordered,
+    self, Batch, Decided, Decision, Drafting, Evaluation, Forwarded, Ordering, Owners, Part,
+    Unchanged,
 };
-
-/// What the reply to a claim takes among [`Replies`].
-const REPLY_BYTES_USUAL: usize = 40;
 
 impl Router {
     /// Queues the writes together, if [`Self::route`] would queue each of them. Otherwise it routes each.
@@ -55,8 +53,8 @@ impl Router {
         while self.write_round.has_room() {
             if let Some((write, draft)) = self.drafted.pop_front() {
                 self.adopt(replica, write, draft);
-            } else if let Some((writes, ordering)) = self.writes.pop_ready() {
-                self.order_batch(replica, writes, ordering);
+            } else if let Some(ordering) = self.writes.pop_ready() {
+                self.order_part(replica, ordering);
             } else {
                 break;
             }
@@ -64,30 +62,21 @@ impl Router {
     }
 
     /// The term and the fences are checked here, because either may have changed while the batch was ready.
-    fn order_batch(&mut self, replica: &mut Replica, writes: Unordered, mut ordering: Ordering) {
-        let rest = match writes {
-            Unordered::Forwarded(writes)
-                if replica.may_propose() && self.fences.admits_all(&writes, replica.term()) =>
-            {
-                self.order_forwarded(replica, &writes, &mut ordering);
-                Unordered::Forwarded(writes)
-            }
-            writes => {
-                let mut calls = writes.into_calls(&ordering);
-                self.order_calls(replica, &mut calls, &mut ordering);
-                Unordered::Calls(calls)
-            }
-        };
-        if ordering.next().is_none() {
-            self.writes.end_ordering(ordering);
-        } else if self.writes.is_overfull() {
-            // Its ticket would keep the overlay from shrinking.
-            for call in rest.into_calls(&ordering).rev() {
-                self.writes.readmit_singly(Batch::of(call));
-            }
-            self.writes.end_ordering(ordering);
+    fn order_part(&mut self, replica: &mut Replica, mut ordering: Ordering) {
+        if !(replica.may_propose()
+            && self.writes.can_order(&ordering)
+            && self.fences.admits_batch(&ordering.left.batch, replica.term()))
+        {
+            let calls = self.writes.end_ordering(ordering).into_calls();
+            return self.route_all(replica, calls);
+        }
+        self.order_writes(replica, &mut ordering);
+        // Its ticket would keep an overlay that is too full from shrinking.
+        if ordering.next().is_none() || self.writes.is_overfull() {
+            let left = self.writes.end_ordering(ordering);
+            self.writes.readmit_singly(left);
         } else {
-            self.writes.keep_ready(rest, ordering);
+            self.writes.keep_ready(ordering);
         }
     }
 
@@ -97,7 +86,7 @@ impl Router {
         self.write_round.has_room() && !self.writes.is_overfull()
     }
 
-    fn prefetch_singly(&mut self, replica: &mut Replica, writes: Batch) {
+    fn prefetch_singly(&mut self, replica: &mut Replica, writes: Part) {
         if replica.is_leader() {
             self.writes.readmit_singly(writes);
         } else {
@@ -105,53 +94,43 @@ impl Router {
         }
     }
 
-    fn order_calls(
-        &mut self,
-        replica: &mut Replica,
-        calls: &mut impl Iterator<Item = Call>,
-        ordering: &mut Ordering,
-    ) {
-        while self.may_order_more()
-            && let Some(call) = calls.next()
-        {
-            let turn = self
-                .index_to_propose_at(replica, &call)
-                .map(|_| next_turn(replica, call.origin.forwarded_as(), call.allowance));
-            let (decision, memory) = self.writes.order(ordering, |_| call.operation.source(), turn);
-            let decision = decision.into_owned(memory);
-            self.carry_out(replica, call, decision);
-        }
-    }
-
-    /// The writes that become entries, with replies that need no reservation, stay together as a run.
-    fn order_forwarded(
-        &mut self,
-        replica: &mut Replica,
-        writes: &Forwarded,
-        ordering: &mut Ordering,
-    ) {
-        let mut replies = Vec::with_capacity(REPLY_BYTES_USUAL * writes.records.count());
+    /// Orders writes while the round has room. Those that become entries stay together as a run, if their replies need no
+    /// reservation. Those that change nothing stay together too.
+    fn order_writes(&mut self, replica: &mut Replica, ordering: &mut Ordering) {
+        let (mut unchanged, first) =
+            (Unchanged::none_of(ordering.left.batch.clone()), replica.next_index());
+        let is_short = |reply: &ResponseRef<'_>| reply.body.len() <= SMALL_REPLY_BYTES_MAX;
         while self.may_order_more()
             && let Some(number) = ordering.next()
         {
-            let id = writes.id_of(number);
-            let turn = next_turn(replica, Some(id), writes.allowance);
-            let source = |start| Source::Record(writes.records.at(start));
-            match self.writes.order(ordering, source, Some(turn)) {
-                (Decision::Propose(effects, reply), _)
-                    if reply.body.len() <= SMALL_REPLY_BYTES_MAX =>
-                {
-                    Replies::encode(id, reply, &mut replies);
+            let (id, next) = (ordering.left.batch.id_of(number), replica.next_index());
+            match self.writes.order(ordering, (next, replica.next_link())) {
+                (Decision::Propose(effects, reply), _) if is_short(&reply) => {
+                    self.written.add(id, reply);
+                    if let Batch::Calls(calls, _) = &*ordering.left.batch {
+                        self.note_proposal(&calls[number], next);
+                    }
                     replica.propose(effects);
                 }
-                (decision, memory) => {
-                    let decision = decision.into_owned(memory);
-                    self.carry_out(replica, writes.call(number), decision);
+                (Decision::Confirm(saw, Ok(reply)), _) if is_short(&reply) => {
+                    self.unchanged.add(id, reply);
+                    unchanged.note(number, saw);
                 }
+                (decision, memory) => match decision.into_owned(memory) {
+                    Decision::Confirm(saw, answer) => {
+                        unchanged.others.push((number, answer));
+                        unchanged.note(number, saw);
+                    }
+                    decision => self.carry_out(replica, ordering.left.batch.call(number), decision),
+                },
             }
         }
-        if let Some(replies) = Replies::parse(replies.into()) {
-            self.proposals.push_run(writes, replies);
+        if let Some(replies) = self.written.take() {
+            self.proposals.push_run(&ordering.left.batch, replica.term(), replies);
+        }
+        if unchanged.writes.count() > 0 {
+            unchanged.replies = self.unchanged.take();
+            self.confirm_unchanged(replica, unchanged, first);
         }
     }
 
@@ -196,10 +175,7 @@ impl Router {
         {
             match decided {
                 Decided::Answer(origin, answer) => self.answer(origin, answer),
-                Decided::Written(name, replies) => {
-                    let hash = replica.hash_at(replies.last());
-                    self.outbox.send(name, PeerMessage::Written { replies, hash });
-                }
+                Decided::Written(owners, replies) => self.answer_all(replica, owners, replies),
                 Decided::Reroute(call) => self.route(replica, call),
                 Decided::Return(name, id) => self.send_back(name, id),
             }
@@ -210,6 +186,31 @@ impl Router {
         }
         self.order_ready(replica);
         self.start_writes(replica);
+    }
+
+    fn answer_all(&mut self, replica: &Replica, owners: Owners, replies: Replies) {
+        match owners {
+            Owners::Peer(name) => {
+                let hash = replica.hash_at(replies.last());
+                self.outbox.send(name, PeerMessage::Written { replies, hash });
+            }
+            Owners::Calls(batch) => {
+                for (id, reply) in replies.iter() {
+                    self.answer(batch.origin(batch.number_of(id)), Ok(reply.to_encoded().into()));
+                }
+            }
+        }
+    }
+
+    /// Answers writes that changed nothing, now that their answers are known to be true.
+    pub(super) fn answer_unchanged(&mut self, replica: &Replica, unchanged: Unchanged) {
+        let Unchanged { writes: Part { batch, .. }, replies, others, .. } = unchanged;
+        if let Some(replies) = replies {
+            self.answer_all(replica, Owners::of(&batch), replies);
+        }
+        for (number, answer) in others {
+            self.answer(batch.origin(number), answer);
+        }
     }
 
     /// Gives other threads the writes for which there is room.
@@ -242,40 +243,44 @@ impl Router {
     fn carry_out(&mut self, replica: &mut Replica, call: Call, decision: Decision) {
         match decision {
             Decision::Propose(effects, reply) => {
-                if let Operation::Kv(request) = &call.operation {
-                    let index = replica.next_index();
-                    match request.body() {
-                        Request::Command(Command::Grant(_)) => self.last_grant = index,
-                        Request::Command(Command::AdvanceClock(_)) => {
-                            self.stopwatch.note_advance(index);
-                        }
-                        _ => {}
-                    }
-                }
+                self.note_proposal(&call, replica.next_index());
                 self.proposals.push(replica.propose(effects), call, reply);
             }
-            Decision::Confirm(saw, answer) => self.confirm_no_op(replica, call, saw, answer),
+            Decision::Confirm(saw, answer) => {
+                let next = replica.next_index();
+                self.confirm_unchanged(replica, Unchanged::of(call, saw, answer), next);
+            }
             Decision::Fail(failure) => self.answer(call.origin, Err(failure)),
             Decision::RetryLater => self.park(call),
             Decision::Reroute => self.route(replica, call),
         }
     }
 
-    fn confirm_no_op(&mut self, replica: &mut Replica, call: Call, saw: Index, answer: Answer) {
+    /// Notes the index of a write's entry, if the leases' clock depends on it.
+    fn note_proposal(&mut self, call: &Call, index: Index) {
+        let Operation::Kv(request) = &call.operation else { return };
+        match request.body() {
+            Request::Command(Command::Grant(_)) => self.last_grant = index,
+            Request::Command(Command::AdvanceClock(_)) => self.stopwatch.note_advance(index),
+            _ => {}
+        }
+    }
+
+    /// No entry from `first_new` on had been proposed when these writes arrived.
+    fn confirm_unchanged(&mut self, replica: &mut Replica, unchanged: Unchanged, first_new: Index) {
         match replica.round_for_no_op() {
             Some(round) => {
-                self.answer_early(replica, &call, &answer);
-                self.confirmations
-                    .push(round, Waiter::NoOpWrite { call, saw, answer: Box::new(answer) });
+                self.answer_early(replica, &unchanged, first_new);
+                self.confirmations.push(round, Waiter::NoOpWrites(unchanged));
             }
-            None => self.park(call),
+            None => unchanged.writes.into_calls().into_iter().for_each(|call| self.park(call)),
         }
     }
 
     pub(super) fn tick_writes(&mut self, replica: &mut Replica) {
         self.writes.drop_spent();
-        for batch in self.writes.recall_overdue(replica.stall().is_some()).into_iter().rev() {
-            self.prefetch_singly(replica, batch);
+        for part in self.writes.recall_overdue(replica.stall().is_some()).into_iter().rev() {
+            self.prefetch_singly(replica, part);
         }
         let now = self.now;
         let is_over = |call: &Call| call.is_expired(now) || call.cancellation.is_cancelled();
@@ -288,9 +293,4 @@ impl Router {
             self.answer(origin, answer);
         }
     }
-}
-
-fn next_turn(replica: &Replica, forwarded_as: Option<u64>, allowance: Allowance) -> Turn {
-    let heading = Heading { link: replica.next_link(), forwarded_as };
-    Turn { index: replica.next_index(), heading, reply_bytes_max: allowance.reply_bytes }
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tidemark_kv::{Cancellation, Cost, Meter, Prefetched, ReadTicket, Source, View};
+use tidemark_kv::{Cancellation, Cost, Meter, OnMiss, Prefetched, Source, View};
 
-use super::Batch;
+use super::{Batch, Numbers, Part};
 use crate::reply_memory::Reservation;
 
 /// What the prefetch of an ordinary write may cost. It pins the overlay and holds a place in the
@@ -36,73 +36,81 @@ impl PrefetchMemory {
     }
 }
 
-/// Why a prefetch has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Ending {
-    /// It has read all its writes, or as much as one batch may.
-    Complete,
-    SlowRead,
-    /// It has read nothing.
-    NoMemory,
-}
-
-/// A batch of ordinary writes on its way through a prefetch.
+/// Some ordinary writes on their way through a prefetch.
 #[derive(Debug)]
 pub struct Evaluation {
-    pub(super) batch: Arc<Batch>,
-    pub(super) ticket: ReadTicket,
+    pub(super) writes: Part,
+    /// Those of them that have been prefetched, and those that would have waited for the disk.
+    pub(super) prefetched: Numbers,
+    missed: Numbers,
     /// The result of an earlier prefetch. The thread that fills its memory again also frees its rows.
-    pub(super) spent: Option<Box<Prefetched>>,
+    spent: Option<Box<Prefetched>>,
     /// Urgent writes wait for no memory.
-    pub(super) memory: Option<PrefetchMemory>,
+    memory: Option<PrefetchMemory>,
     pub(super) reservation: Reservation,
-    pub(super) ending: Ending,
+    /// Whether it has read nothing for lack of memory.
+    pub(super) lacked_memory: bool,
 }
 
 impl Evaluation {
-    /// Reads what each write could need, unless that costs too much or its call is cancelled.
+    pub(super) fn new(
+        writes: Part,
+        memory: Option<PrefetchMemory>,
+        spent: Option<Box<Prefetched>>,
+    ) -> Self {
+        let (prefetched, missed, reservation) = Default::default();
+        Self { writes, prefetched, missed, spent, memory, reservation, lacked_memory: false }
+    }
+
+    /// Reads what each write could need, unless that costs too much or its call is cancelled. Call it once.
     ///
-    /// After each write it stops if `was_slow`: the reads are going to the disk, and should
-    /// not wait for each other. The core then hands out the remaining writes one by one. It also stops
-    /// once it holds much memory, and does not begin if other batches do.
-    pub fn prefetch(
-        &mut self,
-        view: &impl View,
-        mut was_slow: impl FnMut() -> bool,
-    ) -> Box<Prefetched> {
+    /// Given `on_miss`, it passes over the writes that would wait for the disk, and leaves them to [`Self::take_missed`]. It stops
+    /// once it holds much memory, and does not begin if other batches do. The core hands out the remaining writes again.
+    pub fn prefetch(&mut self, view: &impl View, on_miss: Option<OnMiss>) -> Box<Prefetched> {
+        assert!(self.prefetched.is_empty(), "an evaluation is prefetched once");
         let mut rows = self.spent.take().unwrap_or_default();
         rows.begin(view);
-        if self.memory.as_ref().is_some_and(|memory| !memory.has_room()) {
-            self.ending = Ending::NoMemory;
+        self.lacked_memory = self.memory.as_ref().is_some_and(|memory| !memory.has_room());
+        if self.lacked_memory {
             return rows;
         }
-        let mut add = |source: Source<'_>, cancellation: &Cancellation| {
-            rows.add(view, source, &Meter::new(PREFETCH_COST_MAX).until(cancellation));
-            self.ending = if was_slow() { Ending::SlowRead } else { Ending::Complete };
-            self.ending == Ending::Complete && rows.bytes() < PREFETCH_COST_MAX.bytes
-        };
-        match &*self.batch {
-            Batch::Calls(calls, _) => {
-                calls.iter().all(|call| add(call.operation.source(), &call.cancellation))
+        let Self { writes: Part { batch, numbers }, prefetched, missed, .. } = self;
+        let mut add = |number, source: Source<'_>, cancellation: &Cancellation| {
+            if numbers.contains(number) {
+                let meter = Meter::new(PREFETCH_COST_MAX).until(cancellation);
+                let is_added = rows.add(view, source, &meter, on_miss);
+                if is_added { &mut *prefetched } else { &mut *missed }.insert(number);
             }
-            Batch::Forwarded(writes) => {
-                writes.records.in_place().all(|it| add(Source::Record(it), &Cancellation::NEVER))
-            }
+            rows.bytes() < PREFETCH_COST_MAX.bytes
         };
-        let covered = self.batch.bytes() + UNRESERVED_BYTES_MAX * rows.count();
+        match &**batch {
+            Batch::Calls(calls, _) => (calls.iter().enumerate())
+                .all(|(number, call)| add(number, call.operation.source(), &call.cancellation)),
+            Batch::Forwarded(writes) => (writes.records.in_place().enumerate())
+                .all(|(number, it)| add(number, Source::Record(it), &Cancellation::NEVER)),
+        };
+        rows.finish();
+        let covered = batch.bytes() + UNRESERVED_BYTES_MAX * rows.count();
         if let Some(memory) = self.memory.as_ref().filter(|_| rows.bytes() > covered) {
             self.reservation = Reservation::adding(rows.bytes() - covered, &memory.held);
         }
         rows
     }
 
+    /// Removes the writes that [`Self::prefetch`] has passed over. The host prefetches them where they may wait, and reports
+    /// them like any others. It need not report an evaluation that has no writes left.
+    pub fn take_missed(&mut self) -> Option<Self> {
+        let missed = Some(std::mem::take(&mut self.missed)).filter(|it| !it.is_empty())?;
+        Some(Self::new(self.writes.split_off(missed), self.memory.clone(), None))
+    }
+
     /// The number of its writes.
     pub fn count(&self) -> usize {
-        self.batch.count()
+        self.writes.count()
     }
 
     /// Whether it is one [wide](tidemark_kv::Request::is_wide) write.
     pub fn is_wide(&self) -> bool {
-        self.batch.is_wide()
+        self.writes.batch.is_wide()
     }
 }

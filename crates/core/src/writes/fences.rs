@@ -11,7 +11,7 @@ use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 use tidemark_replica::Name;
 
-use super::Forwarded;
+use super::{Batch, Forwarded};
 use crate::call::{Call, Origin};
 
 /// The fences of one term of leadership.
@@ -58,6 +58,14 @@ impl Fences {
     /// Whether it may propose every one of these.
     pub fn admits_all(&self, writes: &Forwarded, term: Term) -> bool {
         is_meant_for(Some(writes.term), term) && !self.is_any_fenced(writes.ids())
+    }
+
+    /// Likewise, for a batch of either kind.
+    pub fn admits_batch(&self, batch: &Batch, term: Term) -> bool {
+        match batch {
+            Batch::Calls(calls, _) => calls.iter().all(|call| self.admits(call, term)),
+            Batch::Forwarded(writes) => self.admits_all(writes, term),
+        }
     }
 
     /// A write that has been fenced is never proposed.

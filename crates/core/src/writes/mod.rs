@@ -20,44 +20,38 @@ mod proposals;
 mod queue;
 #[cfg(test)]
 mod tests;
+mod unchanged;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_kv::{
-    Context, Cost, Draft, DraftTicket, Outcome, Prefetched, ReadTicket, RecordStart, Refusal,
-    ResponseRef, Sequencer, Source, Turn,
+    Context, Cost, Draft, DraftTicket, Heading, Outcome, Prefetched, Refusal, ResponseRef,
+    Sequencer, Turn,
 };
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 use tidemark_replica::Replica;
 
-pub(crate) use self::batch::{Batch, Forwarded, fit_one_batch};
+use self::batch::WRITES_MAX;
+pub(crate) use self::batch::{Batch, Forwarded, Numbers, Part, fit_one_batch};
 use self::drafts::Drafts;
 pub use self::drafts::{Drafting, Encoding};
 pub use self::evaluation::Evaluation;
-use self::evaluation::{Ending, PrefetchMemory};
+use self::evaluation::PrefetchMemory;
 pub(crate) use self::fences::Fences;
-use self::loans::Loans;
-pub(crate) use self::ordering::{Ordering, Unordered};
-pub(crate) use self::proposals::{Decided, Proposals};
+use self::loans::{Hold, Loans};
+pub(crate) use self::ordering::Ordering;
+pub(crate) use self::proposals::{Decided, Owners, Proposals};
 use self::queue::WriteQueue;
+pub(crate) use self::unchanged::Unchanged;
 use crate::call::{Call, Reply};
 use crate::failure::Failure;
-use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
+use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, SMALL_REPLY_BYTES_MAX};
 use crate::round::Round;
 
 /// The memory of this many prefetched batches is kept for the next ones.
 const SPENT_MAX: usize = 128;
-
-/// Each slow read halves the length of the batches, and so many quick writes add one to it.
-///
-/// The writes behind a slow read wait for it before they begin their own. With a state that is far larger
-/// than the cache, most writes would otherwise wait for the disk twice. A thread that is only preempted
-/// now and then leaves the batches long.
-const QUICK_WRITES_PER_STEP: usize = 8;
-const QUICK_WRITES_MAX: usize = QUICK_WRITES_PER_STEP * batch::WRITES_MAX;
 
 /// The bounds on the work that a node has in hand.
 #[derive(Clone, Copy, Debug)]
@@ -163,7 +157,7 @@ pub(crate) struct Writes {
     /// The present size of the window.
     window: usize,
     loans: Loans,
-    ready: VecDeque<(Unordered, Ordering)>,
+    ready: VecDeque<Ordering>,
     /// The writes that are being prefetched or are ready, and the size of their requests.
     prefetching: usize,
     prefetching_bytes: usize,
@@ -171,11 +165,11 @@ pub(crate) struct Writes {
     /// a whole window would go back and forth for every few writes that fit.
     prefetching_max: usize,
     prefetch_memory: PrefetchMemory,
-    /// The writes that have been prefetched without a slow read, halved at each that was slow.
-    quick_prefetches: usize,
     /// The results of earlier prefetches, which are kept for their memory.
     #[expect(clippy::vec_box, reason = "each travels between threads in its box")]
     spent: Vec<Box<Prefetched>>,
+    /// So many of those have lain unused since the last tick.
+    spent_unused: usize,
     drafts: Drafts,
     reply_memory: ReplyMemory,
 }
@@ -196,8 +190,8 @@ impl Writes {
             prefetching_bytes: 0,
             prefetching_max: limits.window_max,
             prefetch_memory: PrefetchMemory::new(limits.overlay_bytes_max),
-            quick_prefetches: QUICK_WRITES_MAX,
             spent: Vec::new(),
+            spent_unused: 0,
             drafts: Drafts::new(limits),
             reply_memory: ReplyMemory::new(limits.reply_bytes_max),
         }
@@ -264,14 +258,13 @@ impl Writes {
         self.queue.push(Batch::Forwarded(writes));
     }
 
-    /// Takes back writes whose prefetch was not begun because the disk is slow or memory is short. They are
-    /// next, and each is a batch of its own, so that their reads overlap.
-    pub fn readmit_singly(&mut self, mut writes: Batch) {
-        let queue = if writes.is_urgent() { &mut self.urgent } else { &mut self.queue };
-        for count in (1..writes.count()).rev() {
-            queue.push_front(writes.split_off(count).expect("it has one more"));
+    /// Takes back writes that have not been ordered because a read hangs or memory is short. They are
+    /// next, and each is a batch of its own, so that none waits for another.
+    pub fn readmit_singly(&mut self, writes: Part) {
+        let queue = if writes.batch.is_urgent() { &mut self.urgent } else { &mut self.queue };
+        for call in writes.into_calls().into_iter().rev() {
+            queue.push_front(Batch::of(call));
         }
-        queue.push_front(writes);
     }
 
     /// Takes the state's progress. The first call in a term begins evaluation, so it must wait
@@ -310,23 +303,19 @@ impl Writes {
         let room = prefetching_max
             .min(self.window.saturating_sub(proposed))
             .saturating_sub(self.prefetching);
-        let writes_max = 1 + self.quick_prefetches / QUICK_WRITES_PER_STEP;
-        let batch = self.urgent.pop(writes_max).or_else(|| self.queue.pop(room.min(writes_max)))?;
+        let batch = self.urgent.pop(WRITES_MAX).or_else(|| self.queue.pop(room.min(WRITES_MAX)))?;
         self.prefetching += batch.count();
         self.prefetching_bytes += batch.bytes();
-        Some(Evaluation {
-            memory: (!batch.is_urgent()).then(|| self.prefetch_memory.clone()),
-            batch: self.loans.lend(batch),
-            ticket: sequencer.begin(),
-            spent: self.spent.pop(),
-            reservation: Reservation::default(),
-            ending: Ending::Complete,
-        })
+        let memory = (!batch.is_urgent()).then(|| self.prefetch_memory.clone());
+        let (writes, spent) = (self.loans.lend(batch, sequencer.begin()), self.spent.pop());
+        self.spent_unused = self.spent_unused.min(self.spent.len());
+        Some(Evaluation::new(writes, memory, spent))
     }
 
-    /// Frees what is kept for the next batches.
+    /// Frees what has been kept for the next batches for a whole tick.
     pub fn drop_spent(&mut self) {
-        self.spent.clear();
+        self.spent.drain(..self.spent_unused);
+        self.spent_unused = self.spent.len();
     }
 
     /// Whether a costly write waits for the store to apply the writes before it.
@@ -338,62 +327,34 @@ impl Writes {
         self.drafts.start_next(self.sequencer.as_mut()?, self.applied, &self.reply_memory, round)
     }
 
-    /// Makes a batch ready, unless it has been [recalled](Self::recall_overdue). Returns those of its writes
+    /// Makes writes ready, unless they have been [recalled](Self::recall_overdue). Returns those
     /// that were not prefetched, which leave the window.
-    pub fn take_prefetched(&mut self, writes: Evaluation, rows: Box<Prefetched>) -> Option<Batch> {
-        self.adapt_to(&writes, rows.count());
-        let Evaluation { batch, ticket, reservation, .. } = writes;
-        let Some(mut batch) = self.unless_recalled(batch) else {
-            self.return_ticket(ticket);
-            return None;
-        };
-        if rows.count() == 0 {
-            self.return_ticket(ticket);
-            self.end_prefetch(&batch);
-            return Some(batch);
-        }
-        let rest = batch.split_off(rows.count()).inspect(|rest| self.end_prefetch(rest));
-        let (request_bytes, is_urgent) = (batch.bytes(), batch.is_urgent());
-        let ordering =
-            Ordering { ticket, rows, ordered: 0, request_bytes, _reservation: reservation };
-        let place = if is_urgent { 0 } else { self.ready.len() };
-        self.ready.insert(place, (Unordered::new(batch), ordering));
-        rest
-    }
-
-    /// The writes of a recalled batch are prefetched again. If this copy were ordered too, each would happen twice.
-    fn unless_recalled(&mut self, batch: Arc<Batch>) -> Option<Batch> {
-        mutant!(OrderRecalledBatch => if Arc::strong_count(&batch) == 1 {
-            self.prefetching += batch.count();
-            self.prefetching_bytes += batch.bytes();
-            return Some(batch.duplicate());
-        });
-        self.loans.take_back(batch)
-    }
-
-    /// Learns from one prefetch how many writes the next ones should have.
-    fn adapt_to(&mut self, writes: &Evaluation, prefetched: usize) {
-        // A wide write is slow without the disk, and is alone anyway.
-        self.quick_prefetches = if writes.ending == Ending::SlowRead && !writes.is_wide() {
-            self.quick_prefetches / 2
+    pub fn take_prefetched(&mut self, writes: Evaluation, rows: Box<Prefetched>) -> Option<Part> {
+        self.prefetching_max = if writes.lacked_memory {
+            self.prefetching_max.saturating_sub(writes.count()).max(WRITES_MAX)
         } else {
-            QUICK_WRITES_MAX.min(self.quick_prefetches + prefetched)
+            self.limits.window_max.min(self.prefetching_max + rows.count())
         };
-        self.prefetching_max = if writes.ending == Ending::NoMemory {
-            self.prefetching_max.saturating_sub(writes.count()).max(batch::WRITES_MAX)
-        } else {
-            self.limits.window_max.min(self.prefetching_max + prefetched)
-        };
+        let Evaluation { writes: mut left, prefetched, reservation, .. } = writes;
+        assert_eq!(prefetched.len(), rows.count(), "these are the rows of other writes");
+        let hold = self.loans.take_back(&left, self.sequencer.as_mut())?;
+        let mut skipped = left.numbers.clone();
+        skipped.remove(&prefetched);
+        let skipped = (!skipped.is_empty()).then(|| left.split_off(skipped));
+        self.prefetching -= skipped.as_ref().map_or(0, Part::count);
+        let place = if left.batch.is_urgent() { 0 } else { self.ready.len() };
+        self.ready.insert(place, Ordering { left, rows, hold, _reservation: reservation });
+        skipped
     }
 
-    /// Removes the next batch that is ready. It must come back to [`Self::keep_ready`] or [`Self::end_ordering`].
-    pub fn pop_ready(&mut self) -> Option<(Unordered, Ordering)> {
+    /// Removes the next part that is ready. It must come back to [`Self::keep_ready`] or [`Self::end_ordering`].
+    pub fn pop_ready(&mut self) -> Option<Ordering> {
         self.ready.pop_front()
     }
 
-    /// Keeps the rest of a batch for the next round.
-    pub fn keep_ready(&mut self, writes: Unordered, ordering: Ordering) {
-        self.ready.push_front((writes, ordering));
+    /// Keeps the rest of a part for the next round.
+    pub fn keep_ready(&mut self, ordering: Ordering) {
+        self.ready.push_front(ordering);
     }
 
     /// Whether the overlay has outgrown its limit, because short requests have become long entries.
@@ -403,32 +364,37 @@ impl Writes {
         self.sequencer.as_ref().is_some_and(|it| it.bytes() > overlay_bytes_max + slack)
     }
 
-    /// Counts a tick, and takes the batches out of the window in which some read seems to hang.
-    pub fn recall_overdue(&mut self, has_stalled: bool) -> Vec<Batch> {
+    /// Counts a tick, and takes the writes out of the window among which some read seems to hang.
+    pub fn recall_overdue(&mut self, has_stalled: bool) -> Vec<Part> {
         self.drafts.tick(has_stalled);
         let recalled = self.loans.tick(has_stalled);
-        for batch in &recalled {
-            self.end_prefetch(batch);
-        }
-        recalled
+        mutant!(OrderRecalledBatch => return recalled.into_iter().map(|it| it.0).collect());
+        recalled.into_iter().map(|(writes, hold)| self.leave_window(writes, hold)).collect()
     }
 
-    /// Decides the next write of a batch. It has a `turn` if this node may propose it.
-    pub fn order<'a>(
+    /// Whether the sequencer can decide these writes. It cannot if this node has ceased to lead since they left.
+    pub fn can_order(&self, ordering: &Ordering) -> bool {
+        self.sequencer.is_some() && ordering.hold.ticket.is_some()
+    }
+
+    /// Decides the next write of a part that it [can order](Self::can_order). Its entry would have this index and this link.
+    pub fn order(
         &mut self,
-        Ordering { ticket, rows, ordered, .. }: &mut Ordering,
-        source: impl Fn(RecordStart) -> Source<'a>,
-        turn: Option<Turn>,
+        Ordering { left, rows, hold, .. }: &mut Ordering,
+        (index, link): (Index, Option<u64>),
     ) -> (Decision<ResponseRef<'_>>, &ReplyMemory) {
-        let (memory, number) = (&self.reply_memory, *ordered);
-        *ordered += 1;
-        let (Some(sequencer), Some(turn)) = (&mut self.sequencer, turn) else {
-            return (Decision::Reroute, memory);
-        };
+        let (sequencer, ticket) =
+            self.sequencer.as_mut().zip(hold.ticket.as_ref()).expect("it can order them");
+        let place = rows.count() - left.count();
+        let number = left.numbers.next().expect("a write is left");
+        self.prefetching -= 1;
+        let (memory, (forwarded_as, allowance)) = (&self.reply_memory, left.batch.terms_of(number));
         let has_room = memory.has_room_for(PART_BYTES_MAX);
         let room = if has_room { PART_BYTES_MAX } else { SMALL_REPLY_BYTES_MAX };
-        let turn = Turn { reply_bytes_max: turn.reply_bytes_max.min(room), ..turn };
-        (Decision::of(sequencer.order(ticket, rows, number, source, turn)), memory)
+        let heading = Heading { link, forwarded_as };
+        let turn = Turn { index, heading, reply_bytes_max: allowance.reply_bytes.min(room) };
+        let source = |start| left.batch.source(number, start);
+        (Decision::of(sequencer.order(ticket, rows, place, source, turn)), memory)
     }
 
     /// The sequencer's work since the last call.
@@ -436,14 +402,12 @@ impl Writes {
         self.sequencer.as_mut().map(Sequencer::take_spent).unwrap_or_default()
     }
 
-    /// Takes a batch out of the window.
-    pub fn end_ordering(&mut self, Ordering { ticket, rows, request_bytes, .. }: Ordering) {
-        self.prefetching -= rows.count();
-        self.prefetching_bytes -= request_bytes;
-        self.return_ticket(ticket);
+    /// Takes a part out of the window, and returns the writes that have not been ordered.
+    pub fn end_ordering(&mut self, Ordering { left, rows, hold, .. }: Ordering) -> Part {
         if self.spent.len() < SPENT_MAX && rows.is_worth_reusing() {
             self.spent.push(rows);
         }
+        self.leave_window(left, hold)
     }
 
     /// Decides a costly write from its draft, given the index that it would take if this node may propose.
@@ -473,12 +437,10 @@ impl Writes {
         (call, decision)
     }
 
-    /// Takes back a batch without evaluating it.
-    pub fn abandon(&mut self, writes: Evaluation) -> Vec<Call> {
-        self.return_ticket(writes.ticket);
-        let Some(batch) = self.loans.take_back(writes.batch) else { return Vec::new() };
-        self.end_prefetch(&batch);
-        batch.into_calls()
+    /// Takes back writes without evaluating them.
+    pub fn abandon(&mut self, Evaluation { writes, .. }: Evaluation) -> Vec<Call> {
+        let hold = self.loans.take_back(&writes, self.sequencer.as_mut());
+        hold.map(|hold| self.leave_window(writes, hold).into_calls()).unwrap_or_default()
     }
 
     /// Takes back a costly write without evaluating it.
@@ -517,14 +479,12 @@ impl Writes {
         self.drafts.take_if(self.sequencer.as_mut(), wanted)
     }
 
-    fn end_prefetch(&mut self, batch: &Batch) {
-        self.prefetching -= batch.count();
-        self.prefetching_bytes -= batch.bytes();
-    }
-
-    fn return_ticket(&mut self, ticket: ReadTicket) {
-        if let Some(sequencer) = &mut self.sequencer {
+    fn leave_window(&mut self, writes: Part, Hold { ticket, request_bytes }: Hold) -> Part {
+        self.prefetching -= writes.count();
+        self.prefetching_bytes -= request_bytes;
+        if let Some((sequencer, ticket)) = self.sequencer.as_mut().zip(ticket) {
             sequencer.abandon(ticket);
         }
+        writes
     }
 }

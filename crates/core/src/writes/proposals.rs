@@ -1,12 +1,13 @@
 //! Calls whose entries are in the log, and which wait to learn whether those entries commit.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use tidemark_log::{Index, Position, Term};
 use tidemark_mutant::mutant;
 use tidemark_replica::{CommitStatus, Name};
 
-use super::Forwarded;
+use super::Batch;
 use crate::call::{Answer, Call, Origin, Reply};
 use crate::failure::Failure;
 use crate::replies::Replies;
@@ -33,10 +34,33 @@ struct Proposal {
     deadline: u64,
 }
 
-/// The entries of a batch that another node has forwarded. They nearly always commit together, and are
-/// then answered together. Otherwise each becomes a proposal of its own.
+/// Whose the writes of a batch are.
+pub(crate) enum Owners {
+    /// The node of this name holds them all, so their requests need not be kept.
+    Peer(Name),
+    Calls(Arc<Batch>),
+}
+
+impl Owners {
+    pub fn of(batch: &Arc<Batch>) -> Self {
+        match &**batch {
+            Batch::Forwarded(writes) => Self::Peer(writes.sender.clone()),
+            Batch::Calls(..) => Self::Calls(batch.clone()),
+        }
+    }
+
+    fn proposer(&self, id: u64) -> Proposer {
+        match self {
+            Self::Peer(name) => Proposer::Peer(name.clone(), id),
+            Self::Calls(batch) => Proposer::of(batch.call(batch.number_of(id))),
+        }
+    }
+}
+
+/// The entries of a batch. They nearly always commit together, and are then answered together. Otherwise each becomes a
+/// proposal of its own.
 struct Run {
-    sender: Name,
+    owners: Owners,
     term: Term,
     replies: Replies,
     deadline: u64,
@@ -101,8 +125,8 @@ impl Proposer {
 /// What to do about a proposal of which there is nothing more to learn.
 pub(crate) enum Decided {
     Answer(Origin, Answer),
-    /// These writes of the node of this name have committed.
-    Written(Name, Replies),
+    /// These writes of one batch have committed.
+    Written(Owners, Replies),
     /// The entry can never commit, so the write may be routed again.
     Reroute(Call),
     /// The same holds for a write that this node forwarded under this id, and which it must route.
@@ -136,11 +160,11 @@ impl Proposals {
         self.waiting.push_back(Waiting::One(Proposal { position, proposer, reply, deadline }));
     }
 
-    /// Takes the replies to those of `writes` that have just been proposed, in the term that they name.
-    pub fn push_run(&mut self, writes: &Forwarded, replies: Replies) {
-        let (sender, &Forwarded { term, deadline, .. }) = (writes.sender.clone(), writes);
+    /// Takes the replies to those writes of a batch that have just been proposed in `term`.
+    pub fn push_run(&mut self, batch: &Arc<Batch>, term: Term, replies: Replies) {
+        let (owners, deadline) = (Owners::of(batch), batch.deadline());
         self.entries += replies.count();
-        self.waiting.push_back(Waiting::Run(Run { sender, term, replies, deadline }));
+        self.waiting.push_back(Waiting::Run(Run { owners, term, replies, deadline }));
     }
 
     /// Removes the oldest proposal if there is nothing more to learn of it.
@@ -155,7 +179,7 @@ impl Proposals {
             |it: &mut Waiting| matches!(it, Waiting::Run(run) if run.has_committed(status_of));
         if let Some(Waiting::Run(run)) = self.waiting.pop_front_if(is_committed) {
             self.entries -= run.replies.count();
-            return Some(Decided::Written(run.sender, run.replies));
+            return Some(Decided::Written(run.owners, run.replies));
         }
         let Proposal { proposer, reply, .. } = self.pop_one()?;
         let why = || "the leader changed".to_owned();
@@ -188,10 +212,10 @@ impl Proposals {
                 self.entries -= 1;
                 Some(proposal)
             }
-            Waiting::Run(Run { sender, term, replies, deadline }) => {
+            Waiting::Run(Run { owners, term, replies, deadline }) => {
                 for (at, (id, reply)) in replies.iter().enumerate() {
                     let position = Position { term, index: Index(reply.revision.cast_unsigned()) };
-                    let proposer = Proposer::Peer(sender.clone(), id);
+                    let proposer = owners.proposer(id);
                     let reply = Reply::Encoded(reply.to_encoded(), Reservation::default());
                     let proposal = Proposal { position, proposer, reply, deadline };
                     self.waiting.insert(at, Waiting::One(proposal));
@@ -243,7 +267,7 @@ mod tests {
 
     #[test]
     fn an_overwritten_record_goes_back_to_its_sender() {
-        let call = forwarded_puts(5, 1).call(0);
+        let call = Batch::Forwarded(forwarded_puts(5, 1)).call(0);
         let mut proposals = Proposals::new();
         proposals.push(at(2, 10), call, Reply::Members(Membership::default().into()));
         let overwritten = proposals.pop_decided(Index(10), |_| CommitStatus::Overwritten);
@@ -252,11 +276,12 @@ mod tests {
 
     /// The writes 5 to 7 of another node, at the indexes 10 to 12 of term 1.
     fn run() -> Proposals {
-        let (mut proposals, mut replies) = (Proposals::new(), Vec::new());
+        let (mut proposals, mut replies) = (Proposals::new(), crate::replies::Gathering::default());
         for (id, revision) in (5..=7).zip(10..) {
-            Replies::encode(id, tidemark_kv::ResponseRef { revision, body: b"ok" }, &mut replies);
+            replies.add(id, tidemark_kv::ResponseRef { revision, body: b"ok" });
         }
-        proposals.push_run(&forwarded_puts(5, 3), Replies::parse(replies.into()).unwrap());
+        let batch = Arc::new(Batch::Forwarded(forwarded_puts(5, 3)));
+        proposals.push_run(&batch, Term(1), replies.take().unwrap());
         proposals
     }
 

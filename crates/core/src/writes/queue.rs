@@ -64,7 +64,7 @@ impl WriteQueue {
     pub fn pop_call_if(&mut self, wanted: impl FnOnce(&Call) -> bool) -> Option<Call> {
         let is_wanted = match self.batches.front()? {
             Batch::Calls(calls, _) => wanted(&calls[0]),
-            Batch::Forwarded(writes) => wanted(&writes.call(0)),
+            forwarded @ Batch::Forwarded(_) => wanted(&forwarded.call(0)),
         };
         self.pop(is_wanted.into())?.into_calls().pop()
     }

@@ -1,5 +1,5 @@
 use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest};
-use tidemark_kv::{Heading, MemoryState};
+use tidemark_kv::{Keys, MemoryState, Meta, OnMiss, Span, Table, View, Visitor};
 
 use super::*;
 use crate::testing::{
@@ -22,7 +22,7 @@ fn start_all(writes: &mut Writes, proposed: usize) -> Vec<Evaluation> {
     std::iter::from_fn(|| writes.next_to_prefetch(proposed)).collect()
 }
 
-fn decide(writes: &mut Writes, write: Evaluation, index: Option<Index>) -> Decision {
+fn decide(writes: &mut Writes, write: Evaluation, index: u64) -> Decision {
     decide_against(&MemoryState::default(), writes, write, index)
 }
 
@@ -30,22 +30,54 @@ fn decide_against(
     state: &MemoryState,
     writes: &mut Writes,
     mut write: Evaluation,
-    index: Option<Index>,
+    index: u64,
 ) -> Decision {
-    let rows = write.prefetch(state, || false);
+    let rows = write.prefetch(state, None);
     assert!(writes.take_prefetched(write, rows).is_none());
-    let (batch, mut ordering) = writes.pop_ready().unwrap();
-    let call = batch.into_calls(&ordering).next().unwrap();
-    let turn = |index| Turn { index, heading: Heading::default(), reply_bytes_max: usize::MAX };
-    let (decision, memory) =
-        writes.order(&mut ordering, |_| call.operation.source(), index.map(turn));
+    let mut ordering = writes.pop_ready().unwrap();
+    if !writes.can_order(&ordering) {
+        return Decision::Reroute;
+    }
+    let (decision, memory) = writes.order(&mut ordering, (Index(index), None));
     let decision = decision.into_owned(memory);
     writes.end_ordering(ordering);
     decision
 }
 
+/// An empty state, in which every other write would wait for the disk.
+#[derive(Default)]
+struct HalfCold(MemoryState, std::cell::Cell<bool>);
+
+impl Keys for HalfCold {
+    fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
+        self.0.scan(table, span, visit)
+    }
+
+    fn clears(&self) -> &tidemark_kv::Clears {
+        self.0.clears()
+    }
+
+    fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
+        self.0.value(key, meta)
+    }
+}
+
+impl View for HalfCold {
+    fn applied(&self) -> tidemark_log::Position {
+        self.0.applied()
+    }
+
+    fn policy(&self) -> &tidemark_kv::auth::Policy {
+        self.0.policy()
+    }
+
+    fn without_waiting<T>(&self, _: OnMiss, reads: impl FnOnce() -> T) -> Option<T> {
+        self.1.replace(!self.1.get()).then_some(reads())
+    }
+}
+
 fn counts(started: &[Evaluation]) -> Vec<usize> {
-    started.iter().map(|it| it.batch.count()).collect()
+    started.iter().map(Evaluation::count).collect()
 }
 
 #[test]
@@ -56,25 +88,28 @@ fn a_batch_is_cut_to_the_room_in_the_window() {
     assert_eq!(counts(&start_all(&mut writes, 2)), [2]);
     let started = start_all(&mut writes, 0);
     assert_eq!(counts(&started), [1, 1]);
-    assert!(matches!(&*started[0].batch, Batch::Forwarded(it) if it.ids() == (12..=12)));
+    assert!(matches!(&*started[0].writes.batch, Batch::Forwarded(it) if it.ids() == (12..=12)));
 }
 
 #[test]
-fn the_writes_behind_a_slow_read_are_prefetched_one_by_one() {
+fn the_writes_that_wait_for_the_disk_hold_up_no_others_and_keep_those_in_the_overlay() {
     let mut writes = leading(0);
-    writes.admit_all(forwarded_puts(10, 4));
+    writes.admit_all(forwarded_puts(10, 3));
     let mut started = writes.next_to_prefetch(0).unwrap();
-    let rows = started.prefetch(&MemoryState::default(), || true);
-    assert_eq!(rows.count(), 1);
-    let rest = writes.take_prefetched(started, rows).unwrap();
-    writes.readmit_singly(rest);
-    let (_, ordering) = writes.pop_ready().unwrap();
-    writes.end_ordering(ordering);
-    let ids = start_all(&mut writes, 0).into_iter().map(|it| match &*it.batch {
-        Batch::Forwarded(writes) => writes.ids(),
-        Batch::Calls(..) => panic!("they have become calls"),
-    });
-    assert!(ids.eq([11..=11, 12..=12, 13..=13]));
+    let rows = started.prefetch(&HalfCold::default(), Some(OnMiss::StartRead));
+    let missed = started.take_missed().unwrap();
+    assert!(missed.writes.numbers.clone().eq([0, 2]));
+    assert!(writes.take_prefetched(started, rows).is_none());
+    let mut ordering = writes.pop_ready().unwrap();
+    assert_eq!(ordering.next(), Some(1));
+    assert!(matches!(writes.order(&mut ordering, (Index(1), None)).0, Decision::Propose(..)));
+    assert_eq!(writes.end_ordering(ordering).count(), 0);
+
+    writes.note_applied(Index(1));
+    assert!(writes.sequencer.as_ref().unwrap().bytes() > 0 && writes.prefetching == 2);
+    assert_eq!(writes.abandon(missed).len(), 2);
+    assert_eq!((writes.prefetching, writes.prefetching_bytes), (0, 0));
+    assert_eq!(writes.sequencer.unwrap().bytes(), 0);
 }
 
 #[test]
@@ -85,34 +120,15 @@ fn the_writes_beside_a_hung_read_are_prefetched_again_and_ordered_once() {
     assert!((0..10).all(|_| writes.recall_overdue(false).is_empty()), "the threads may be busy");
     writes.admit_all(forwarded_puts(20, 1));
     let later = writes.next_to_prefetch(0).unwrap();
-    decide(&mut writes, later, Some(Index(1)));
+    decide(&mut writes, later, 1);
 
     let [recalled] = writes.recall_overdue(false).try_into().unwrap();
     writes.readmit_singly(recalled);
     assert_eq!(counts(&start_all(&mut writes, 0)), [1, 1, 1]);
     assert!((0..10).all(|_| writes.recall_overdue(true).is_empty()));
-    let rows = hung.prefetch(&MemoryState::default(), || false);
+    let rows = hung.prefetch(&MemoryState::default(), None);
     assert!(writes.take_prefetched(hung, rows).is_none() && writes.pop_ready().is_none());
     assert_eq!(writes.prefetching, 3);
-}
-
-#[test]
-fn batches_shrink_while_reads_are_slow_and_grow_again_once_they_are_quick() {
-    let (mut writes, mut sizes) = (leading(0), Vec::new());
-    for is_slow in [true; 9].into_iter().chain([false; QUICK_WRITES_PER_STEP + 1]) {
-        writes.take_queued();
-        writes.admit_all(forwarded_puts(10, 4));
-        let mut started = writes.next_to_prefetch(0).unwrap();
-        sizes.push(started.count());
-        let rows = started.prefetch(&MemoryState::default(), || is_slow);
-        writes.take_prefetched(started, rows);
-        let (_, ordering) = writes.pop_ready().unwrap();
-        writes.end_ordering(ordering);
-    }
-    assert_eq!(
-        sizes,
-        [&[4, 4, 4, 4, 3, 2, 1, 1, 1][..], &[1; QUICK_WRITES_PER_STEP], &[2]].concat()
-    );
 }
 
 #[test]
@@ -164,21 +180,13 @@ fn compaction_pressure_shrinks_the_window_but_never_closes_it() {
 }
 
 #[test]
-fn a_write_is_proposed_only_while_this_node_may_propose() {
-    let mut writes = leading(2);
-    let [first, second] = start_all(&mut writes, 0).try_into().unwrap();
-    assert!(matches!(decide(&mut writes, first, Some(Index(1))), Decision::Propose(..)));
-    assert!(matches!(decide(&mut writes, second, None), Decision::Reroute));
-}
-
-#[test]
 fn a_new_term_evaluates_nothing_with_the_old_terms_overlay() {
     let mut writes = leading(2);
     let started = writes.next_to_prefetch(0).unwrap();
     assert!(!writes.enter_term(Some(Term(1))));
     assert!(writes.enter_term(Some(Term(3))));
     assert!(writes.next_to_prefetch(0).is_none());
-    assert!(matches!(decide(&mut writes, started, Some(Index(1))), Decision::Reroute));
+    assert!(matches!(decide(&mut writes, started, 1), Decision::Reroute));
 }
 
 #[test]
@@ -191,7 +199,7 @@ fn a_write_whose_reply_has_no_room_is_refused_before_it_is_written() {
         .map(|_| writes.reply_memory().reserve(PART_BYTES_MAX))
         .collect();
     let write = writes.next_to_prefetch(0).unwrap();
-    let decision = decide_against(&state, &mut writes, write, Some(Index(2)));
+    let decision = decide_against(&state, &mut writes, write, 2);
     assert!(matches!(decision, Decision::Fail(Failure::ReplyTooLarge(_))), "{decision:?}");
 }
 
@@ -200,7 +208,7 @@ fn a_write_whose_reply_has_no_room_is_refused_before_it_is_written() {
 fn an_abandoned_write_does_not_pin_the_overlay() {
     let mut writes = leading(2);
     let [abandoned, proposed] = start_all(&mut writes, 0).try_into().unwrap();
-    decide(&mut writes, proposed, Some(Index(1)));
+    decide(&mut writes, proposed, 1);
     writes.abandon(abandoned);
     writes.note_applied(Index(1));
     assert_eq!(writes.sequencer.unwrap().bytes(), 0);
@@ -211,7 +219,7 @@ fn an_abandoned_write_does_not_pin_the_overlay() {
 fn a_costly_write_waits_until_the_writes_before_it_are_applied() {
     let mut writes = leading(1);
     let earlier = writes.next_to_prefetch(0).unwrap();
-    decide(&mut writes, earlier, Some(Index(1)));
+    decide(&mut writes, earlier, 1);
     writes.admit(costly_write(2));
     assert!(writes.next_to_draft(&mut round()).is_none());
     writes.note_applied(Index(1));

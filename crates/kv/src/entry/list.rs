@@ -99,13 +99,7 @@ impl<'a, B: Deref<Target = [u8]>> Encoder<'a, B> {
 
     /// Appends the list and the body. Each long value is hashed once and copied once.
     pub fn encode(&self, out: &mut (impl BufMut + DerefMut<Target = [u8]>)) {
-        out.put_u8(LIST);
-        out.put_u32_le(self.list_len as u32);
-        let hash_at = out.len();
-        out.put_u64_le(0);
-        self.put_list(out);
-        let (hash, list) = out[hash_at..].split_at_mut(size_of::<u64>());
-        hash.copy_from_slice(&hash_of(list).to_le_bytes());
+        put_hashed_list(out, |out| _ = self.put_list(out));
         for Effect { key, content, .. } in self.effects {
             let value = content.as_ref().map(|(_, value)| value);
             for bytes in std::iter::once(key).chain(value).filter(|it| self.form.has_in_body(it)) {
@@ -123,12 +117,37 @@ impl<'a, B: Deref<Target = [u8]>> Encoder<'a, B> {
 
     /// Returns the length of the body.
     fn put_list(&self, out: &mut impl Sink) -> usize {
-        let mut writer = Writer { out, index: self.index, form: self.form, body_len: 0 };
+        let mut writer =
+            Writer { out, index: self.index, form: self.form, body_len: 0, body_hash: None };
         for effect in self.effects {
             writer.effect(effect);
         }
         writer.body_len
     }
+}
+
+/// Appends the list of one effect on a short key, without the body. That exists already if the value is long, and has this hash.
+pub(crate) fn encode_list_alone(
+    effect: &Effect<&[u8]>,
+    index: Index,
+    body_hash: Option<u64>,
+    out: &mut Vec<u8>,
+) {
+    assert!(!is_long(effect.key.len()), "the body has only the value");
+    put_hashed_list(out, |out| {
+        Writer { out, index, form: Form::Whole, body_len: 0, body_hash }.effect(effect);
+    });
+}
+
+/// Appends the list that `put` appends, behind its tag, its length and its hash.
+fn put_hashed_list<O: BufMut + DerefMut<Target = [u8]>>(out: &mut O, put: impl FnOnce(&mut O)) {
+    let start = out.len();
+    out.put_bytes(0, PREFIX_BYTES);
+    put(out);
+    let (mut prefix, list) = out[start..].split_at_mut(PREFIX_BYTES);
+    prefix.put_u8(LIST);
+    prefix.put_u32_le(list.len() as u32);
+    prefix.put_u64_le(hash_of(list));
 }
 
 /// Takes the bytes of a list, or only counts them.
@@ -174,6 +193,8 @@ struct Writer<'a, S> {
     form: Form,
     /// How much of the body the effects so far have taken.
     body_len: usize,
+    /// The hash of the body's only value, if that is known.
+    body_hash: Option<u64>,
 }
 
 fn flag(flag: u8, is_set: bool) -> u8 {
@@ -254,7 +275,10 @@ impl<S: Sink> Writer<'_, S> {
         self.out.number(bytes.len() as u64);
         if self.form.has_in_body(bytes) {
             self.out.number(self.body_len as u64);
-            self.out.hash_of(bytes);
+            match self.body_hash {
+                Some(hash) => self.out.bytes(&hash.to_le_bytes()),
+                None => self.out.hash_of(bytes),
+            }
             self.body_len += bytes.len();
         } else {
             self.out.bytes(bytes);

@@ -34,7 +34,7 @@ use tidemark_etcd::pb::Event;
 use tidemark_log::{Entry, Index};
 
 use self::frame::{Frame, Version};
-pub(crate) use self::list::{Encoder, hash_of};
+pub(crate) use self::list::{Encoder, encode_list_alone, hash_of};
 use crate::{Effect, Previous, Table, ValueId};
 
 /// An entry that passed its checksum, but whose kind or effects this build does not understand.
@@ -166,6 +166,11 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    /// That of the one effect in a head that has just been encoded.
+    pub fn of_only_effect(head: &[u8]) -> Self {
+        Self { offset: 0, ordinal: 0, check: check_between(&head[Frame::of(head).list], &[]) }
+    }
+
     /// The effect that [`placed_effects`] has found here, in the entry at `index`.
     pub fn effect_in(self, index: Index, payload: &[u8]) -> Effect<&[u8]> {
         self.effect_and_hash_in(index, payload).0

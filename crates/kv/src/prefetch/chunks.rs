@@ -1,4 +1,4 @@
-//! The memory in which the sequencer lays out its entries.
+//! The memory in which the sequencer lays out the entries that were not prepared.
 
 use bytes::{Bytes, BytesMut};
 

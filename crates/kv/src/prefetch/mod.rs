@@ -33,8 +33,8 @@ use crate::rows::attachments::{Named, attached_key};
 use crate::rows::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::rows::metered::Metered;
 use crate::{
-    Clears, Cost, Keys, Meta, Meter, RecordStart, Refusal, Request, Row, Source, Span, Table, View,
-    Visitor,
+    Clears, Cost, Keys, Meta, Meter, OnMiss, RecordStart, Refusal, Request, Row, Source, Span,
+    Table, View, Visitor,
 };
 
 /// Bounds the keys that one write may touch, and so the memory that its draft takes.
@@ -84,46 +84,68 @@ impl Prefetched {
     /// Adds a write, and reads what it could need unless `meter` refuses. If it is a plain write, this also
     /// lays out its entry, which leaves the sequencer little to do.
     ///
-    /// If a read fails, the batch records that, and the sequencer refuses the write.
-    pub fn add(&mut self, view: &impl View, source: Source<'_>, meter: &Meter<'_>) {
+    /// If a read fails, the batch records that, and the sequencer refuses the write. Given `on_miss`, it waits for no disk, and
+    /// instead returns false without adding the write.
+    pub fn add(
+        &mut self,
+        view: &impl View,
+        source: Source<'_>,
+        meter: &Meter<'_>,
+        on_miss: Option<OnMiss>,
+    ) -> bool {
         assert_eq!(view.applied().index, self.at, "the writes of a batch share one view");
-        self.starts.push(if let Source::Record(it) = source {
-            it.start
-        } else {
-            RecordStart::default()
-        });
         let arena = std::mem::take(&mut self.arena);
-        if let Err(refusal) = source.read(&arena).and_then(|it| self.try_add(view, &it, meter)) {
-            self.prepared.push(None);
-            self.rows.push(Err(refusal));
-        }
+        let added = source.read(&arena).map(|it| self.read_and_prepare(view, &it, meter, on_miss));
         self.arena = recycled(arena);
-        let prepared = self.prepared.last().and_then(Option::as_ref);
-        self.held_bytes += meter.used().bytes + prepared.map_or(0, Prepared::own_bytes);
+        let Some((rows, prepared)) = added.unwrap_or_else(|refusal| Some((Err(refusal), None)))
+        else {
+            return false;
+        };
+        self.held_bytes += meter.used().bytes + prepared.as_ref().map_or(0, Prepared::own_bytes);
+        self.starts.push(source.start());
+        self.rows.push(rows);
+        self.prepared.push(prepared);
+        true
     }
 
-    fn try_add(
+    /// Ends the batch, which may then be ordered.
+    pub fn finish(&mut self) {
+        self.lists.share_out(&mut self.prepared);
+    }
+
+    /// Returns `None`, and leaves no trace, if a read would have waited.
+    fn read_and_prepare(
         &mut self,
         view: &impl View,
         request: &RequestRef<'_>,
         meter: &Meter<'_>,
-    ) -> Result<(), Refusal> {
-        self.authorise(view, request)?;
+        on_miss: Option<OnMiss>,
+    ) -> Option<(Result<Rows, Refusal>, Option<Prepared>)> {
         let (needs, mut rows) = (Needs::of(request), self.spare_rows.pop().unwrap_or_default());
-        fetch_needed(&mut rows, view, request, (&needs, None), meter)?;
-        self.prepared.push(self.lists.prepare(&rows, self.at, request, &needs));
-        self.rows.push(Ok(rows));
-        Ok(())
+        let mut read = || {
+            let verdict = Verdict::of(request, &self.policy, view);
+            let fetch = |()| fetch_needed(&mut rows, view, request, (&needs, None), meter);
+            (verdict.check().and_then(fetch), verdict)
+        };
+        let outcome = match on_miss {
+            Some(on_miss) => view.without_waiting(on_miss, read),
+            None => Some(read()),
+        };
+        let Some((fetched, verdict)) = outcome else {
+            self.spare_rows.extend(rows.recycled());
+            return None;
+        };
+        self.note_verdict(verdict);
+        let prepared =
+            fetched.ok().and_then(|()| self.lists.prepare(&rows, self.at, request, &needs));
+        Some((fetched.map(|()| rows), prepared))
     }
 
-    /// Judges the write that is added next.
-    fn authorise(&mut self, view: &impl View, request: &RequestRef<'_>) -> Result<(), Refusal> {
-        let verdict = Verdict::of(request, &self.policy, view);
-        let outcome = verdict.check();
+    /// Takes the verdict on the write that is added next.
+    fn note_verdict(&mut self, verdict: Verdict) {
         if verdict != Verdict::Allowed {
             self.verdicts.push((self.count(), verdict));
         }
-        outcome
     }
 
     pub(crate) fn judged(&self, number: usize) -> Judged<'_> {
@@ -157,7 +179,8 @@ impl Prefetched {
 pub fn prefetch(view: &impl View, request: &Request) -> Prefetched {
     let mut batch = Prefetched::default();
     batch.begin(view);
-    batch.add(view, Source::Request(request), &Meter::new(Cost::UNLIMITED));
+    batch.add(view, Source::Request(request), &Meter::new(Cost::UNLIMITED), None);
+    batch.finish();
     batch
 }
 
@@ -167,7 +190,9 @@ pub(crate) fn prefetch_unprepared(view: &impl View, request: &Request) -> Prefet
     let (mut batch, arena) = (Prefetched::default(), Bump::new());
     batch.begin(view);
     let request = &RequestRef::of(request, &arena);
-    let allowed = batch.authorise(view, request);
+    let verdict = Verdict::of(request, view.policy(), view);
+    let allowed = verdict.check();
+    batch.note_verdict(verdict);
     let rows =
         vec![allowed.and_then(|()| fetch_rows(view, request, None, &Meter::new(Cost::UNLIMITED)))];
     Prefetched { rows, prepared: vec![None], starts: vec![RecordStart::default()], ..batch }

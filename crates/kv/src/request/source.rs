@@ -3,7 +3,7 @@
 use bumpalo::Bump;
 
 use crate::request::request_ref::RequestRef;
-use crate::{RecordRef, Refusal, Request};
+use crate::{RecordRef, RecordStart, Refusal, Request};
 
 /// Where a request lies.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +15,11 @@ pub enum Source<'a> {
 }
 
 impl<'a> Source<'a> {
+    /// Where it begins, if it is a record.
+    pub(crate) fn start(self) -> RecordStart {
+        if let Self::Record(record) = self { record.start } else { RecordStart::default() }
+    }
+
     pub(crate) fn read(self, arena: &'a Bump) -> Result<RequestRef<'a>, Refusal> {
         match self {
             Self::Request(request) => Ok(RequestRef::of(request, arena)),

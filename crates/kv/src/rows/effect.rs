@@ -123,10 +123,10 @@ pub enum Previous<B = Bytes> {
 
 impl<B> Previous<B> {
     /// As much as `row` shows.
-    pub(crate) fn of(
-        Row { meta, value, .. }: Row<'_>,
+    pub(crate) fn of<'a>(
+        Row { meta, value, .. }: Row<'a>,
         hidden_at: Option<Index>,
-        copy: impl Fn(&[u8]) -> B,
+        copy: impl Fn(&'a [u8]) -> B,
     ) -> Self {
         let short_value = match value {
             _ if is_long(meta.value_len) => copy(&[]),

@@ -66,6 +66,15 @@ impl Meta {
         Self { mod_revision: revision(index), ordinal, value_len, ..Self::default() }
     }
 
+    /// That of a key which is put with this value and no lease, and was `old` before.
+    pub(crate) fn of_put(old: Option<Self>, id: ValueId, value_len: usize) -> Self {
+        Self {
+            create_revision: old.map_or(revision(id.index), |old| old.create_revision),
+            version: old.map_or(1, |old| old.version + 1),
+            ..Self::of_value(id, value_len)
+        }
+    }
+
     /// Identifies the key's present value.
     pub fn value_id(self) -> ValueId {
         let index = Index((self.mod_revision - self.renumbered_by).cast_unsigned());

@@ -42,6 +42,18 @@ pub(crate) struct Change {
     pub table: Table,
 }
 
+impl Change {
+    /// Whether it may be to the row with this hash.
+    pub fn is_to(&self, row: RowHash) -> bool {
+        self.hash == row
+    }
+
+    /// The same change, as the only effect of another `list`.
+    pub fn moved_to(self, list: &[u8]) -> Self {
+        Self { place: Place::of_only_effect(list), ..self }
+    }
+}
+
 /// The changes in a payload of effects, with or without its heading. They end with `None` unless it is
 /// readable and intact, and has a list.
 pub(crate) fn try_changes_in(payload: &[u8]) -> impl Iterator<Item = Option<Change>> {
@@ -85,6 +97,11 @@ pub(crate) struct Found<'a> {
 }
 
 impl Found<'_> {
+    /// The index of its entry.
+    pub fn index(&self) -> Index {
+        self.entry.index
+    }
+
     /// The row's key and its change, which keep the payload alive.
     pub fn shared(&self) -> (Bytes, Latest) {
         let Held { index, ref payload, .. } = *self.entry;
@@ -179,11 +196,6 @@ impl ChangedRows {
     /// Whether an entry after `index` changes this row, or another with the same hash.
     pub fn may_change_after(&self, hash: RowHash, index: Index) -> bool {
         self.chain(hash).take_while(|link| link.index > index).any(|link| link.hash == hash)
-    }
-
-    /// Reads the start of a row's chain, so that it is in the cache, and returns some number from it.
-    pub fn touch(&self, hash: RowHash) -> u64 {
-        self.chain(hash).next().map_or(NONE, |link| link.older)
     }
 
     /// The latest change to a row.

@@ -1,13 +1,16 @@
 //! A prepared write against the same write as the sequencer evaluates it.
 
-use tidemark_etcd::pb::PutRequest;
+use bytes::Bytes;
+use tidemark_etcd::pb::compare::CompareTarget;
+use tidemark_etcd::pb::request_op::Request::RequestPut;
+use tidemark_etcd::pb::{Compare, PutRequest, RequestOp, TxnRequest};
 use tidemark_log::Index;
 
 use crate::prefetch::prefetch_unprepared;
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, put};
 use crate::{
-    Cost, Heading, MemoryState, Meter, Outcome, Prefetched, Request, Sequencer, Source, Turn, View,
-    prefetch, revision,
+    Cost, Heading, MemoryState, Meter, Outcome, Prefetched, Receipt, Request, Sequencer, Source,
+    Turn, View, prefetch, revision,
 };
 
 #[test]
@@ -68,8 +71,9 @@ fn the_writes_of_a_batch_have_the_outcomes_that_they_would_have_one_by_one() {
             let writes: Vec<_> = drawn.filter(is_wanted).take(count).collect();
             batch.begin(&state);
             for write in &writes {
-                batch.add(&state, Source::Request(write), &Meter::new(Cost::UNLIMITED));
+                batch.add(&state, Source::Request(write), &Meter::new(Cost::UNLIMITED), None);
             }
+            batch.finish();
             prepared += batch.prepared.iter().flatten().count();
             for (number, write) in writes.iter().enumerate() {
                 let (index, heading) = (model.next_index(), Heading::default());
@@ -100,7 +104,7 @@ fn the_writes_of_a_batch_have_the_outcomes_that_they_would_have_one_by_one() {
 fn an_entry_of_any_length_is_the_same_with_every_heading_whether_or_not_it_is_prepared() {
     let mut model = Serial::default();
     model.run(&put("slot", vec![1; 300])).unwrap();
-    for bytes in (1990..2060).chain([70_000]) {
+    for bytes in (1600..2060).chain([70_000]) {
         let request = Request::Put(PutRequest {
             key: "slot".into(),
             value: vec![2; bytes].into(),
@@ -126,6 +130,64 @@ fn an_entry_of_any_length_is_the_same_with_every_heading_whether_or_not_it_is_pr
             assert!(with == without && with.starts_with("Write"), "{bytes} bytes");
         }
     }
+}
+
+/// Prepares these writes together and orders them. Returns each entry, and whether its end lies where it was prepared.
+fn entries_of(model: &Serial, writes: &[Request]) -> Vec<(Bytes, bool)> {
+    let mut sequencer = Sequencer::new(model.state.applied().index, usize::MAX);
+    let (ticket, mut batch) = (sequencer.begin(), Prefetched::default());
+    batch.begin(&model.state);
+    for write in writes {
+        batch.add(&model.state, Source::Request(write), &Meter::new(Cost::UNLIMITED), None);
+    }
+    batch.finish();
+    let mut entries = Vec::new();
+    for (number, write) in writes.iter().enumerate() {
+        let end = batch.prepared[number].as_ref().unwrap().effects().as_ptr_range().end;
+        let index = model.next_index() + entries.len() as u64;
+        let turn = Turn { index, heading: Heading::LONGEST, reply_bytes_max: usize::MAX };
+        let outcome =
+            sequencer.order(&ticket, &mut batch, number, |_| Source::Request(write), turn);
+        if let Outcome::Write { effects, .. } = outcome {
+            entries.push((Receipt::strip(effects.clone()), effects.as_ptr_range().end == end));
+        }
+    }
+    entries
+}
+
+#[test]
+fn puts_to_a_hot_key_leave_their_long_values_where_they_were_prepared() {
+    let mut model = Serial::default();
+    model.run(&put("other", "")).unwrap();
+    let writes = [200, 9000, 300, 5, 100, 100, 9000, 200].map(|len| put("slot", vec![7; len]));
+    let (entries, is_in_place): (Vec<_>, Vec<_>) = entries_of(&model, &writes).into_iter().unzip();
+    for (write, entry) in writes.iter().zip(entries) {
+        model.run(write).unwrap();
+        assert_eq!(entry, model.log.last().unwrap().payload);
+    }
+    // A list has no room to grow by a previous value of 100 bytes.
+    assert_eq!(is_in_place, [true, true, true, true, true, false, false, true]);
+}
+
+#[test]
+fn the_one_winner_of_many_claims_does_not_keep_the_others_in_memory() {
+    let mut model = Serial::default();
+    model.run(&put("other", "")).unwrap();
+    let claim = |key: &'static str| {
+        let target = CompareTarget::Create.into();
+        let put =
+            PutRequest { key: key.into(), value: vec![7; 500].into(), ..PutRequest::default() };
+        Request::Txn(TxnRequest {
+            compare: vec![Compare { key: key.into(), target, ..Compare::default() }],
+            success: vec![RequestOp { request: Some(RequestPut(put)) }],
+            failure: Vec::new(),
+        })
+    };
+    let is_in_place = |keys: [&'static str; 4]| {
+        entries_of(&model, &keys.map(claim)).into_iter().map(|it| it.1).collect::<Vec<_>>()
+    };
+    assert_eq!(is_in_place(["a", "a", "a", "a"]), [false]);
+    assert_eq!(is_in_place(["a", "b", "a", "c"]), [true; 3]);
 }
 
 #[test]

@@ -41,6 +41,8 @@ macro_rules! calls {
             AnswerRunEarly,
             /// A batch that has been recalled is ordered too when its first prefetch ends.
             OrderRecalledBatch,
+            /// An early answer waits only for the entries that it saw, and for none that was proposed after its call.
+            AnswerEarlyWithoutNewEntry,
             /// A leader proposes a write that was forwarded to it in an earlier term.
             ProposeInAnyTerm,
             /// A leader proposes a forwarded write that its sender has fenced.

@@ -21,6 +21,8 @@ macro_rules! leases {
             SweepPastFailure,
             /// Overload delays and refuses renewals like any other write.
             RenewalsWaitTheirTurn,
+            /// A blind put replaces a row that has a lease, and leaves the key attached.
+            FollowLeasedRow,
         } }
     };
 }

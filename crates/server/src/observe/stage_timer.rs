@@ -86,15 +86,14 @@ impl StageTimer {
 
     pub fn received(&mut self, from: &Name, message: &PeerMessage, now: Instant) {
         let (timed, id, stage) = match *message {
-            PeerMessage::Answer { id, .. } | PeerMessage::EarlyAnswer { id, .. } => {
-                (&mut self.forward, id, Stage::Forward)
-            }
+            PeerMessage::Answer { id, .. } => (&mut self.forward, id, Stage::Forward),
             PeerMessage::NotLeader { id } => {
                 // No answer will come, so the next call is timed instead.
                 self.forward.take_if(|(timed, _)| *timed == id);
                 return;
             }
-            PeerMessage::Written { ref replies, .. } => {
+            PeerMessage::Written { ref replies, .. }
+            | PeerMessage::EarlyAnswers { ref replies, .. } => {
                 let is_timed = |id: &u64| replies.iter().any(|(answered, _)| answered == *id);
                 let Some(id) = self.forward.map(|(id, _)| id).filter(is_timed) else { return };
                 (&mut self.forward, id, Stage::Forward)

@@ -112,6 +112,21 @@ pub(crate) struct Pool<W: Work> {
     unsubmitted: Vec<W::Job>,
 }
 
+/// Gives a pool jobs from any thread.
+pub(crate) struct Feeder<W: Work>(Arc<Shared<W>>);
+
+impl<W: Work> Feeder<W> {
+    /// Wakes a thread for the job, whatever the others are doing.
+    pub fn submit(&self, job: W::Job) {
+        let mut state = self.0.state.lock();
+        if !state.closed {
+            state.jobs.push_back((Instant::now(), job));
+        }
+        drop(state);
+        self.0.wake_one();
+    }
+}
+
 struct Shared<W: Work> {
     name: &'static str,
     work: W,
@@ -166,6 +181,10 @@ impl<W: Work> Pool<W> {
             has_poller: AtomicBool::new(false),
         });
         Self { shared, unsubmitted: Vec::new() }
+    }
+
+    pub fn feeder(&self) -> Feeder<W> {
+        Feeder(self.shared.clone())
     }
 
     /// Keeps a job for the next `submit`. The caller bounds how many it has outstanding.

@@ -17,13 +17,12 @@ use tidemark_core::{
     Answer, Client, Core, Drafting, Encoding, Evaluation, Failure, Input, Origin, PART_BYTES_MAX,
     Read, Reply, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX,
 };
-use tidemark_kv::{Cost, Draft, Prefetched};
+use tidemark_kv::{Cost, Draft, OnMiss, Prefetched};
 use tidemark_store::Store;
-use tidemark_task::Sleeps;
 
 use crate::mailbox::Mailbox;
 use crate::workers::headroom::Headroom;
-use crate::workers::pool::{Pool, SLOW, Standby, Work};
+use crate::workers::pool::{Feeder, Pool, Standby, Work};
 
 /// While the state is stalled, a job that has waited this long for a thread is taken back.
 const STALLED_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -49,8 +48,10 @@ pub(crate) enum ReaderEvent {
 
 /// The driver's handle on all the pools. Jobs are collected, and start at [`Self::submit`].
 pub(crate) struct Readers {
-    /// Read the rows of writes that name a few keys.
+    /// Read the rows of writes that name a few keys, as far as those are in memory.
     narrow_prefetchers: Pool<Prefetcher>,
+    /// Wait for the disk for the others.
+    waiting_prefetchers: Pool<Prefetcher>,
     /// Read the rows of writes that name ranges or many keys.
     wide_prefetchers: Pool<Prefetcher>,
     keys: Pool<ReadServer>,
@@ -70,7 +71,10 @@ impl Readers {
         replies: &ReplyMemory,
     ) -> std::io::Result<Self> {
         let (helpers, headroom) = ((watchdog, &Standby::start()?), Arc::new(headroom));
-        let prefetcher = || Prefetcher { store: store.clone(), mailbox: mailbox.clone() };
+        let prefetchers = |threads_max, misses, ticks_max| {
+            let prefetcher = Prefetcher { store: store.clone(), mailbox: mailbox.clone(), misses };
+            Pool::new("prefetch", threads_max, prefetcher, helpers, ticks_max)
+        };
         let servers = |name, threads_max, cost_max, ticks_max| {
             let server = ReadServer {
                 store: store.clone(),
@@ -83,15 +87,11 @@ impl Readers {
             Pool::new(name, threads_max, server, helpers, ticks_max)
         };
         let [many, few] = threads_max;
+        let waiting = prefetchers(many, None, SHORT_WORK_TICKS);
         Ok(Self {
-            narrow_prefetchers: Pool::new(
-                "prefetch",
-                many,
-                prefetcher(),
-                helpers,
-                SHORT_WORK_TICKS,
-            ),
-            wide_prefetchers: Pool::new("prefetch", few, prefetcher(), helpers, LONG_WORK_TICKS),
+            narrow_prefetchers: prefetchers(many, Some(waiting.feeder()), SHORT_WORK_TICKS),
+            waiting_prefetchers: waiting,
+            wide_prefetchers: prefetchers(few, None, LONG_WORK_TICKS),
             keys: servers("read", many, KEYS_COST_MAX, SHORT_WORK_TICKS),
             short_ranges: servers("read-short", many, SHORT_RANGE_COST_MAX, LONG_WORK_TICKS),
             long_ranges: servers("read-long", few, Cost::UNLIMITED, LONG_WORK_TICKS),
@@ -155,7 +155,11 @@ impl Readers {
     /// Gives the core back the jobs that are queued behind hung reads, to be served elsewhere.
     pub fn return_waiting(&mut self, core: &mut Core<impl Client>, now: Instant) {
         let Some(time) = now.checked_sub(STALLED_WAIT_MAX) else { return };
-        for pool in [&mut self.narrow_prefetchers, &mut self.wide_prefetchers] {
+        for pool in [
+            &mut self.narrow_prefetchers,
+            &mut self.waiting_prefetchers,
+            &mut self.wide_prefetchers,
+        ] {
             pool.take_waiting_since(time)
                 .into_iter()
                 .for_each(|it| core.handle(Input::NotPrefetched(it)));
@@ -186,6 +190,8 @@ impl Readers {
 struct Prefetcher {
     store: Arc<Store>,
     mailbox: Mailbox<ReaderEvent>,
+    /// The pool that takes the writes which would wait for the disk, unless this one waits itself.
+    misses: Option<Feeder<Self>>,
 }
 
 impl Work for Prefetcher {
@@ -196,15 +202,12 @@ impl Work for Prefetcher {
     const POLLS: bool = true;
 
     fn run(&self, mut evaluation: Self::Job, _: &dyn Fn(usize)) -> Option<Self::Output> {
-        let (mut began, sleeps) = (Instant::now(), Sleeps::so_far());
-        // A thread that was only preempted must not split its batch. Short batches take more threads and more of
-        // the driver's time, just when cores are scarce.
-        let was_slow = || {
-            let now = Instant::now();
-            now - std::mem::replace(&mut began, now) > SLOW && sleeps.may_have_grown()
-        };
-        let prefetched = evaluation.prefetch(&self.store.view(), was_slow);
-        Some((evaluation, prefetched))
+        let on_miss = self.misses.as_ref().map(|_| OnMiss::StartRead);
+        let prefetched = evaluation.prefetch(&self.store.view(), on_miss);
+        if let Some((pool, missed)) = self.misses.as_ref().zip(evaluation.take_missed()) {
+            pool.submit(missed);
+        }
+        (evaluation.count() > 0).then_some((evaluation, prefetched))
     }
 
     fn deliver(&self, since: Instant, outputs: Vec<Self::Output>) {

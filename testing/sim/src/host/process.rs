@@ -11,6 +11,7 @@ use tidemark_core::{
     Operation, Output, PeerMessage, Read,
 };
 use tidemark_kv::Cost;
+use tidemark_kv::OnMiss;
 use tidemark_log::{Index, Position, Step, SteppedLog, Term};
 use tidemark_replica::{Invitation, Pledge, RefusedCaller, SeededNode, Space, Stall};
 
@@ -274,13 +275,8 @@ impl World {
                     return Ok(());
                 }
             }
-            Work::Prefetch(mut evaluation) => {
-                // A slow read is of interest only if other writes wait behind it.
-                let mut behind = (0..evaluation.count()).rev();
-                let was_slow = || behind.next() > Some(0) && self.rng.u8(..32) == 0;
-                let prefetched = evaluation.prefetch(&process.applier, was_slow);
-                let work = Work::Input(Input::Prefetched(evaluation, prefetched));
-                self.schedule_with(machine, self.latency.read, work);
+            Work::Prefetch(evaluation) => {
+                self.prefetch(process, evaluation);
                 return Ok(());
             }
             Work::Draft(drafting) => {
@@ -314,6 +310,19 @@ impl World {
         } else {
             self.poll(process)
         }
+    }
+
+    fn prefetch(&mut self, process: &Process, mut evaluation: Evaluation) {
+        // A miss is of interest only if it parts a write from others.
+        let misses = (1..evaluation.count()).map(|_| self.rng.u8(..32) < 4);
+        process.applier.misses.set(misses.fold(0, |bits, it| bits << 1 | u64::from(it)));
+        let prefetched = evaluation.prefetch(&process.applier, Some(OnMiss::StartRead));
+        process.applier.misses.take();
+        if let Some(missed) = evaluation.take_missed() {
+            self.schedule_with(process.machine, self.latency.read, Work::Prefetch(missed));
+        }
+        let work = Work::Input(Input::Prefetched(evaluation, prefetched));
+        self.schedule_with(process.machine, self.latency.read, work);
     }
 
     /// Half of the calls with a large reply come as the server's second attempt, which has room for it.

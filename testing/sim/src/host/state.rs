@@ -4,12 +4,13 @@
 //! snapshot waits until the log below it is committed and durable, and installing a checkpoint is
 //! atomic.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidemark_core::Input;
 use tidemark_kv::fork::Evidence;
-use tidemark_kv::{Keys, MemoryState, Meta, Refusal, Span, Table, View, Visitor};
+use tidemark_kv::{Keys, MemoryState, Meta, OnMiss, Refusal, Span, Table, View, Visitor};
 use tidemark_log::{Entry, Error, Index, Position};
 use tidemark_replica::{DiskId, Kind};
 
@@ -93,6 +94,8 @@ pub struct Applier {
     halted: bool,
     /// The next entry will be applied wrongly.
     pub will_misapply: bool,
+    /// Which of the next attempts to read without waiting will fail, from the lowest bit on.
+    pub misses: Cell<u64>,
     /// The last index that the core has asked to be applied.
     through: Index,
     /// The entries that came with those requests. Any others are read from the log.
@@ -170,6 +173,11 @@ impl View for Applier {
 
     fn history(&self) -> Option<&dyn tidemark_kv::History> {
         self.state.memory.history()
+    }
+
+    fn without_waiting<T>(&self, _: OnMiss, reads: impl FnOnce() -> T) -> Option<T> {
+        let outcome = reads();
+        (self.misses.replace(self.misses.get() >> 1) & 1 == 0).then_some(outcome)
     }
 }
 

@@ -16,6 +16,8 @@ use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
+const KINDS: [RequestKind; 3] = [RequestKind::Put, RequestKind::Claim, RequestKind::Release];
+
 fn roomy(value_bytes_max: usize) -> Plan {
     let plan = Plan::plain(Strict, 3);
     let (queue_bytes_max, overlay_bytes_max) = (8 << 20, 8 << 20);
@@ -63,8 +65,7 @@ fn interrupt_a_batch(
         }
         false
     });
-    let kinds = [RequestKind::Put, RequestKind::Claim, RequestKind::Release];
-    let calls = burst(world, follower, &kinds, 60)?;
+    let calls = burst(world, follower, &KINDS, 60)?;
     world.until("a batch is forwarded", |_| has_batch.get())?;
     for _ in 0..world.rng.usize(..300) {
         world.step()?;
@@ -105,10 +106,9 @@ fn each_write_of_an_interrupted_batch_takes_effect_once() {
 /// Makes batches whose reads hang, and has later writes overtake them. Returns before those reads end.
 fn overtake_batches(world: &mut World) -> Checked<Vec<CallId>> {
     let [leader, follower, _] = world.leader_first();
-    let kinds = [RequestKind::Put, RequestKind::Claim, RequestKind::Release];
     let usual_max = std::mem::replace(&mut world.latency.read.usual_max, 15 * TICK);
-    let mut calls = burst(world, follower, &kinds, 30)?;
-    calls.extend(burst(world, leader, &kinds, 30)?);
+    let mut calls = burst(world, follower, &KINDS, 30)?;
+    calls.extend(burst(world, leader, &KINDS, 30)?);
     world.run_for(TICK)?;
     world.latency.read.usual_max = usual_max;
     for _ in 0..world.rng.usize(3..8) {
@@ -152,4 +152,63 @@ pub fn a_batch_is_answered_only_once_its_last_entry_has_committed() {
     };
     heals(&roomy(3500), scenario);
     breaks(Promise::Linearizability, Mutant::AnswerRunEarly, &roomy(3500), scenario);
+}
+
+/// The checks compare each entry and each answer with a serial evaluation. The values are both short and long.
+#[test]
+fn batches_that_contend_for_a_few_keys_have_the_outcomes_of_single_writes() {
+    use RequestKind::{BlindPut, Claim, Release, Renew};
+    for (keys, value_bytes_max) in [(1, 300), (3, 1900)] {
+        heals(&Plan { keys, ..roomy(value_bytes_max) }, |world| {
+            let (mut calls, kinds) =
+                (Vec::new(), [BlindPut, Claim, BlindPut, Release, Claim, Claim]);
+            for machine in world.leader_first::<3>() {
+                calls.extend(burst(world, machine, &kinds, 50)?);
+                world.request(machine, Renew);
+            }
+            all_succeed(world, calls)
+        });
+    }
+}
+
+#[test]
+fn the_lost_claims_of_a_batch_are_answered_together() {
+    heals(&Plan { keys: 1, ..roomy(32) }, |world| {
+        let [_, follower, _] = world.leader_first();
+        world.write(follower, 1)?;
+        world.run_for(4 * TICK)?;
+        let most = Rc::new(Cell::new(0));
+        let seen = Rc::clone(&most);
+        world.network.drop_if(move |_, _, message| {
+            if let PeerMessage::Written { replies, .. } = message {
+                seen.update(|it| replies.iter().count().max(it));
+            }
+            false
+        });
+        let calls = burst(world, follower, &[RequestKind::Claim], 30)?;
+        all_succeed(world, calls)?;
+        require!(most.get() > 2, Liveness, "no message had over {} replies", most.get());
+        Ok(())
+    });
+}
+
+/// The leader and one follower sleep while the others free the slot. The claim finds them before they know of that.
+#[test]
+pub fn a_deposed_leaders_word_that_a_slot_is_taken_is_not_passed_on() {
+    let scenario: Scenario = |world| {
+        let [leader, follower, other, ..] = world.come_to_rest::<5>()?;
+        world.write(follower, 1)?;
+        world.run_for(4 * TICK)?;
+        world.isolate(&[leader, follower]);
+        for machine in [leader, follower] {
+            world.inject(Fault::Pause { machine, lasts: 55 * TICK })?;
+        }
+        let release = world.request(other, RequestKind::Release);
+        all_succeed(world, vec![release])?;
+        world.request(follower, RequestKind::Claim);
+        world.run_for(60 * TICK)
+    };
+    let plan = Plan { keys: 1, ..Plan::plain(Strict, 5) };
+    heals(&plan, scenario);
+    breaks(Promise::Linearizability, Mutant::AnswerEarlyWithoutNewEntry, &plan, scenario);
 }

@@ -65,6 +65,27 @@ pub(super) fn random_runs_notice(mutant: Mutant) -> bool {
     random_failures(Some(mutant)).values().any(|it| it.promise == Promise::Leases)
 }
 
+/// Both puts are prepared against a slot without a lease.
+#[test]
+pub fn a_hold_that_is_confirmed_at_once_outlives_its_lease() {
+    let scenario: Scenario = |world| {
+        let [leader, _, _] = world.leader_first();
+        grant(world, leader, 2)?;
+        world.run_for(4 * TICK)?;
+        world.inject(Fault::Pause { machine: leader, lasts: TICK / 2 })?;
+        for call in
+            [RequestKind::Hold(ID), RequestKind::BlindPut].map(|it| world.request(leader, it))
+        {
+            let answer = world.answer_to(call)?;
+            require!(answer.is_ok(), Liveness, "call {call} failed: {answer:?}");
+        }
+        world.until("the lease ends", has_ended)
+    };
+    let plan = Plan { keys: 1, ..plan(Strict, 3) };
+    heals(&plan, scenario);
+    breaks(Promise::Leases, Mutant::FollowLeasedRow, &plan, scenario);
+}
+
 #[test]
 fn a_lease_ends_within_half_a_second_of_its_ttl() {
     heals(&plan(Strict, 3), |world| {

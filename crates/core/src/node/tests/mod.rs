@@ -102,7 +102,7 @@ impl Host {
                 ));
             }
             Output::Prefetch(mut write) => {
-                let rows = write.prefetch(state, || false);
+                let rows = write.prefetch(state, None);
                 return Some(Input::Prefetched(write, rows));
             }
             Output::Read(read) => {

@@ -13,6 +13,9 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
             batches::a_batch_is_answered_only_once_its_last_entry_has_committed
         }
         Mutant::OrderRecalledBatch => batches::each_write_of_a_recalled_batch_takes_effect_once,
+        Mutant::AnswerEarlyWithoutNewEntry => {
+            batches::a_deposed_leaders_word_that_a_slot_is_taken_is_not_passed_on
+        }
         Mutant::IgnoreFence => {
             outcomes::a_write_that_was_delayed_on_a_broken_connection_is_not_proposed
         }

@@ -17,6 +17,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
             leases::a_renewal_that_a_power_cut_has_lost_is_still_honoured
         }
         Mutant::RenewalsWaitTheirTurn => leases::a_lease_is_renewed_while_other_writes_are_refused,
+        Mutant::FollowLeasedRow => leases::a_hold_that_is_confirmed_at_once_outlives_its_lease,
         Mutant::SweepPastFailure => leases::a_lease_whose_expiry_was_refused_ends_later,
         _ => return None,
     })
