@@ -1,6 +1,6 @@
 //! Bounds the work that the core does for clients between two polls.
 //!
-//! The core's thread also sends the heartbeats. Each write may take it a millisecond, and 2,048 may be ready at
+//! The core's thread also sends the heartbeats. Each write may take it a millisecond, and thousands may be ready at
 //! once. If it evaluated them all, its followers would elect another leader meanwhile, and the retries would depose
 //! that one too. So ordering writes, beginning and adopting drafts, and serving reads from memory are all counted,
 //! and what is beyond the bound waits for the next round. The core reads no clock, so it counts rows and bytes.

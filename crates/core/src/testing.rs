@@ -29,6 +29,7 @@ pub const LIMITS: Limits = Limits {
     queue_max: 8,
     queue_bytes_max: 1 << 20,
     window_max: 4,
+    window_old_max: 4,
     unapplied_max: 16,
     overlay_bytes_max: 1 << 20,
     entry_bytes_max: 1 << 20,

@@ -33,6 +33,8 @@ const LISTEN_BEFORE_INIT: Duration = Duration::from_millis(1500);
 const MIB: usize = 1 << 20;
 /// Further writes wait for a place. This is enough for 250,000 writes/s through one node at 12 ms each.
 const OPEN_WRITES_MAX: usize = 3072;
+/// However slow commits are, the leader has this many writes under way. At 50 ms each, that is 40,000 writes/s.
+const OLD_WRITES_MAX: usize = 2048;
 
 /// A client's connection idles at about 22 KiB. A busy one has grown its buffers to nearly this.
 const CONNECTION_BYTES: usize = 64 << 10;
@@ -162,6 +164,9 @@ impl Config {
     }
 
     pub(crate) fn for_core(&self) -> Limits {
+        // A write may hold 2 KiB besides its request while it is prefetched.
+        let window_max =
+            (self.queue_bytes_max() / (2 << 10)).clamp(OLD_WRITES_MAX, 8 * OLD_WRITES_MAX);
         Limits {
             // At 2 ms a call, one connection can still make 250,000 small writes a second.
             share_units: 512,
@@ -172,8 +177,9 @@ impl Config {
             // The writes of ten nodes fit.
             queue_max: 10 * OPEN_WRITES_MAX,
             queue_bytes_max: 2 * self.queue_bytes_max(),
-            window_max: 2048,
-            unapplied_max: 8192,
+            window_max,
+            window_old_max: OLD_WRITES_MAX,
+            unapplied_max: (window_max + 3 * OLD_WRITES_MAX) as u64,
             overlay_bytes_max: self.queue_bytes_max(),
             entry_bytes_max: ENTRY_BYTES_MAX,
             drafts_max: self.reader_threads()[1],

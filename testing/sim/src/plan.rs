@@ -217,6 +217,9 @@ impl Plan {
             extra_log_bytes: pick(rng, [0, 0, 0, 16 << 10]),
             unreadable_per_mille: pick(rng, [0, 0, 0, 50]),
         };
+        // With this, the window often closes because its writes are old.
+        let window_old_max = plan.limits.window_max >> (seed % 2);
+        let plan = Self { limits: Limits { window_old_max, ..plan.limits }, ..plan };
         let plan = if plan.has_clears() { plan.with_clears() } else { plan };
         if Feature::LateAcks.is_in(seed) { plan.with_late_acks(rng) } else { plan }
     }
@@ -249,6 +252,7 @@ impl Plan {
             queue_max: 4 * window_max,
             queue_bytes_max: 1 << 20,
             window_max,
+            window_old_max: window_max,
             unapplied_max,
             overlay_bytes_max: 1 << 20,
             entry_bytes_max: 4000,

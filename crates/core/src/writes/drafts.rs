@@ -104,8 +104,10 @@ pub(super) struct Drafts {
 
 impl Drafts {
     pub fn new(limits: Limits) -> Self {
-        let lane =
-            || Lane { queue: WriteQueue::new(limits.window_max, limits.queue_bytes_max), begun: 0 };
+        let lane = || Lane {
+            queue: WriteQueue::new(limits.window_old_max, limits.queue_bytes_max),
+            begun: 0,
+        };
         Self {
             limits,
             ticks: 0,

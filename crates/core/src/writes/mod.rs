@@ -1,8 +1,8 @@
 //! On the leader: takes each write from its arrival to the decision whether to propose it.
 //!
-//! Writes move in [batches](Batch). A write waits in the *queue* until there is room in the *window*, which holds the writes that
-//! are being prefetched or are not yet committed. A full queue refuses at once, which bounds the
-//! latency of the writes that are admitted. The window shrinks as compaction falls behind.
+//! Writes move in [batches](Batch). A write waits in the *queue* until there is room in the [window].
+//! A full queue refuses at once, which bounds the
+//! latency of the writes that are admitted.
 //! [Urgent](tidemark_kv::Request::is_urgent) writes have a queue of their own, and need no room in the window.
 //!
 //! To *prefetch* is to read the rows that a write needs, on another thread. The sequencer then
@@ -21,6 +21,7 @@ mod queue;
 #[cfg(test)]
 mod tests;
 mod unchanged;
+mod window;
 
 use std::collections::VecDeque;
 
@@ -45,6 +46,7 @@ pub(crate) use self::ordering::Ordering;
 pub(crate) use self::proposals::{Decided, Owners, Proposals};
 use self::queue::WriteQueue;
 pub(crate) use self::unchanged::Unchanged;
+use self::window::Window;
 use crate::call::{Call, Reply};
 use crate::failure::Failure;
 use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, SMALL_REPLY_BYTES_MAX};
@@ -70,6 +72,8 @@ pub struct Limits {
     pub queue_bytes_max: usize,
     /// The number of writes in the window.
     pub window_max: usize,
+    /// The number of those that have been there for over a tick, at which no more enter.
+    pub window_old_max: usize,
     /// The number of entries that are proposed and not yet applied here. Reads wait for them.
     pub unapplied_max: u64,
     /// The size of the overlay together with the requests that are being prefetched. What those have read may
@@ -154,8 +158,7 @@ pub(crate) struct Writes {
     applied: Index,
     queue: WriteQueue,
     urgent: WriteQueue,
-    /// The present size of the window.
-    window: usize,
+    window: Window,
     loans: Loans,
     ready: VecDeque<Ordering>,
     /// The writes that are being prefetched or are ready, and the size of their requests.
@@ -183,7 +186,7 @@ impl Writes {
             applied: Index(0),
             queue: WriteQueue::new(limits.queue_max, limits.queue_bytes_max),
             urgent: WriteQueue::new(limits.queue_max, limits.queue_bytes_max),
-            window: limits.window_max,
+            window: Window::new(limits),
             loans: Loans::default(),
             ready: VecDeque::new(),
             prefetching: 0,
@@ -201,12 +204,9 @@ impl Writes {
         &self.reply_memory
     }
 
-    /// As the pressure goes from 0 to 1 the window shrinks by equal factors, so clients slow down
-    /// gradually, and at the worst one write goes at a time.
     pub fn set_compaction_pressure(&mut self, pressure: f32) {
         mutant!(IgnoreCompactionPressure => return);
-        let window_max = self.limits.window_max as f32;
-        self.window = window_max.powf(1.0 - pressure.clamp(0.0, 1.0)).round() as usize;
+        self.window.set_pressure(pressure);
     }
 
     /// Takes the term that this node leads, if any, and returns whether that has changed.
@@ -300,10 +300,10 @@ impl Writes {
         }
         let prefetching_max =
             if self.prefetch_memory.has_room() { self.prefetching_max } else { 0 };
-        let room = prefetching_max
-            .min(self.window.saturating_sub(proposed))
-            .saturating_sub(self.prefetching);
+        let room = (prefetching_max.saturating_sub(self.prefetching))
+            .min(self.window.room(proposed + self.prefetching));
         let batch = self.urgent.pop(WRITES_MAX).or_else(|| self.queue.pop(room.min(WRITES_MAX)))?;
+        self.window.note_entered(batch.count());
         self.prefetching += batch.count();
         self.prefetching_bytes += batch.bytes();
         let memory = (!batch.is_urgent()).then(|| self.prefetch_memory.clone());
@@ -366,6 +366,7 @@ impl Writes {
 
     /// Counts a tick, and takes the writes out of the window among which some read seems to hang.
     pub fn recall_overdue(&mut self, has_stalled: bool) -> Vec<Part> {
+        self.window.tick();
         self.drafts.tick(has_stalled);
         let recalled = self.loans.tick(has_stalled);
         mutant!(OrderRecalledBatch => return recalled.into_iter().map(|it| it.0).collect());

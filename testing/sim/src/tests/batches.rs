@@ -24,6 +24,7 @@ fn roomy(value_bytes_max: usize) -> Plan {
     let limits = Limits {
         queue_max: 4096,
         window_max: 256,
+        window_old_max: 256,
         unapplied_max: 1024,
         queue_bytes_max,
         overlay_bytes_max,

@@ -52,7 +52,12 @@ fn all_succeed(world: &mut World, calls: impl IntoIterator<Item = CallId>) -> Ch
 
 /// A plan with room for the writes of a pause.
 fn busy(plan: &Plan) -> Plan {
-    let limits = tidemark_core::Limits { queue_max: 4096, window_max: 256, ..plan.limits };
+    let limits = tidemark_core::Limits {
+        queue_max: 4096,
+        window_max: 256,
+        window_old_max: 256,
+        ..plan.limits
+    };
     Plan { limits, segment_size: 256 << 10, value_bytes_max: 32, ..plan.clone() }
 }
 

@@ -13,6 +13,7 @@ const WIDE_OPEN: Limits = Limits {
     open_bytes_max: 64 << 20,
     queue_max: 4 * CALLS,
     window_max: 4 * CALLS,
+    window_old_max: 4 * CALLS,
     unapplied_max: 8192,
     ..LIMITS
 };
