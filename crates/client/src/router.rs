@@ -25,6 +25,7 @@ const GATHERING_MAX: Duration = Duration::from_millis(1);
 /// How often the node in use is judged, and how long it may be silent before the others are asked.
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const SILENCE_MAX: Duration = Duration::from_millis(200);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause between two searches for a better node doubles up to this.
 const SEARCH_PAUSE_MAX: Duration = Duration::from_secs(5);
 /// How long a search waits for a leader once another node has answered, without and with a stream in use.
@@ -111,10 +112,7 @@ async fn serve(
     queue: &Queue,
     timeout: Duration,
 ) -> Option<Stream> {
-    let others: Vec<_> =
-        nodes.iter().filter(|it| it.address() != stream.node.address()).cloned().collect();
-    let mut searching = JoinSet::new();
-    let (mut next_search, mut pause) = (Instant::now(), LOOK_INTERVAL);
+    let mut scout = Scout::new(stream, nodes);
     let mut looks = interval(LOOK_INTERVAL);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut gathering, mut is_gathering) = (pin!(sleep(Duration::ZERO)), false);
@@ -138,43 +136,90 @@ async fn serve(
                 is_gathering = false;
                 stream.send(queue.take_all());
             }
-            Some(found) = searching.join_next() => {
-                if let Ok(Ok(found)) = found && is_better(&found, stream) {
-                    if stream.silence() > SILENCE_MAX {
-                        stream.abandon_reads();
-                    }
-                    return Some(found);
+            Some(found) = scout.searching.join_next() => {
+                if let Some(better) = scout.judge(found.ok().and_then(Result::ok), stream) {
+                    return Some(better);
                 }
-                stream.was_unavailable = false;
-                next_search = Instant::now() + pause;
-                pause = (pause * 2).min(SEARCH_PAUSE_MAX);
             }
             _ = looks.tick(), if stream.open_count() > 0 || !stream.is_leader => {
-                if stream.silence() > timeout + SILENCE_MAX {
-                    // A node answers every request by its deadline.
+                // A node answers every request by its deadline.
+                if stream.silence() > timeout.saturating_add(SILENCE_MAX) {
                     stream.abandon("it is silent");
-                } else if is_troubled(stream) {
-                    (next_search, pause) = (Instant::now(), LOOK_INTERVAL);
                 }
-                let is_content = stream.is_leader && !is_troubled(stream);
-                if !is_content && next_search <= Instant::now() && searching.is_empty() {
-                    searching.spawn(search(others.clone(), if is_troubled(stream) { HURRIED } else { UNHURRIED }));
-                }
+                scout.look(stream);
             }
         }
     }
     None
 }
 
-fn is_troubled(stream: &Stream) -> bool {
-    stream.was_unavailable || stream.silence() > SILENCE_MAX
+/// Looks for a better node than the one in use.
+///
+/// Silence alone is no reason to leave. A scan of a second would otherwise be begun at one node after another, and
+/// never be finished. So a silent node is *pinged*, by opening another stream to it.
+struct Scout {
+    others: Vec<Node>,
+    searching: JoinSet<Result<Stream, CallError>>,
+    searched_at: Option<Instant>,
+    pause: Duration,
+    /// It gives whether the node has answered.
+    pinging: JoinSet<bool>,
+    is_unreachable: bool,
 }
 
-/// A node that is frozen or cut off still counts as the leader of its term.
-fn is_better(found: &Stream, used: &Stream) -> bool {
-    if used.is_leader {
-        found.term > used.term
-    } else {
-        (found.is_leader && found.term >= used.term) || is_troubled(used)
+impl Scout {
+    fn new(used: &Stream, nodes: &[Node]) -> Self {
+        Self {
+            others: nodes
+                .iter()
+                .filter(|it| it.address() != used.node.address())
+                .cloned()
+                .collect(),
+            searching: JoinSet::new(),
+            searched_at: None,
+            pause: LOOK_INTERVAL,
+            pinging: JoinSet::new(),
+            is_unreachable: false,
+        }
+    }
+
+    /// Begins a search, if one is due.
+    fn look(&mut self, used: &Stream) {
+        let is_silent = used.silence() > SILENCE_MAX;
+        let has_missed_ping =
+            self.pinging.try_join_next().is_some_and(|it| matches!(it, Ok(false)));
+        self.is_unreachable = is_silent && (self.is_unreachable || has_missed_ping);
+        let is_troubled = is_silent || used.was_unavailable;
+        let pause = self.pause.min(if is_troubled { SILENCE_MAX } else { SEARCH_PAUSE_MAX });
+        let is_due =
+            self.searching.is_empty() && self.searched_at.is_none_or(|at| at.elapsed() >= pause);
+        if !is_due || (used.is_leader && !is_troubled) {
+            return;
+        }
+        self.searching
+            .spawn(search(self.others.clone(), if is_troubled { HURRIED } else { UNHURRIED }));
+        if is_silent && self.pinging.is_empty() {
+            let node = used.node.with_timeout(PING_TIMEOUT);
+            self.pinging.spawn(async {
+                !matches!(
+                    Stream::open(node).await,
+                    Err(CallError::NoAnswer(_) | CallError::NotSent(_))
+                )
+            });
+        }
+    }
+
+    /// Takes the result of a search, and returns it if it is better. A node that is frozen or cut off still counts as
+    /// the leader of its term.
+    fn judge(&mut self, found: Option<Stream>, used: &mut Stream) -> Option<Stream> {
+        (self.searched_at, self.pause) =
+            (Some(Instant::now()), (self.pause * 2).min(SEARCH_PAUSE_MAX));
+        let (was_unavailable, found) = (std::mem::take(&mut used.was_unavailable), found?);
+        if used.silence() > SILENCE_MAX && (self.is_unreachable || found.term > used.term) {
+            used.abandon_reads();
+            return Some(found);
+        }
+        let leads = found.is_leader && found.term >= used.term + u64::from(used.is_leader);
+        (leads || (was_unavailable && !used.is_leader)).then_some(found)
     }
 }

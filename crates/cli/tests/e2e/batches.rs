@@ -223,7 +223,7 @@ async fn a_client_that_reads_no_replies_is_cut_off_and_the_node_stays_within_its
         for piece in flood.chunks(1 << 20) {
             body.send_data(Bytes::copy_from_slice(piece), false).unwrap();
         }
-        // The window opens only once the node has taken, or dropped, all before it.
+        // A node that takes no more leaves the window shut. This then waits until it closes the connection.
         body.reserve_capacity(1);
         within_limit("the flood", std::future::poll_fn(|cx| body.poll_capacity(cx))).await;
         assert!(matches!(alone(&client, &put("slot", "ada")).await, Reply::Put(_)));

@@ -10,6 +10,8 @@ use tidemark_client::{Client, Code, Config, Error, pb};
 use tidemark_etcd::CallError;
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::response_op::Response;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;
@@ -279,6 +281,51 @@ async fn no_call_of_the_client_fails_while_its_nodes_are_restarted() {
     for sale in buyers.finish(&cluster, opened_at).await {
         assert!(matches!(sale.told, Told::Sold { .. } | Told::SoldOut), "{:?}", sale.told);
     }
+}
+
+/// The other nodes still hear the leader, so none is elected.
+#[tokio::test]
+async fn the_client_turns_to_a_follower_if_only_its_own_way_to_the_leader_is_cut() {
+    let cluster = Cluster::start(3, "").await;
+    let [leader, follower] = [cluster.leader().await, cluster.follower().await]
+        .map(|it| cluster.nodes[it].client.clone());
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = config(&cluster);
+    config.endpoints = vec![proxy.local_addr().unwrap().to_string(), follower.clone()];
+    let client = Client::new(config);
+    let (mut near, mut far) =
+        (proxy.accept().await.unwrap().0, TcpStream::connect(leader).await.unwrap());
+    let is_at_leader = async || client.endpoint().filter(|it| *it != follower).ok_or("it is not");
+    tokio::select! {
+        ended = copy_bidirectional(&mut near, &mut far) => panic!("{ended:?}"),
+        _ = eventually("the leader", is_at_leader) => {}
+    }
+    client.range(pb::RangeRequest { key: KEY.into(), ..Default::default() }).await.unwrap();
+    assert_eq!(client.endpoint(), Some(follower));
+}
+
+#[test]
+fn the_record_of_a_repeated_lost_or_disowned_sale_fails_the_check() {
+    let start = Instant::now();
+    let sale = |second, order: Option<&str>, told| {
+        let began = start + Duration::from_secs(second);
+        Sale { amount: 2, order: order.map(Into::into), began, ended: began, told }
+    };
+    let passes = |second: Sale, changes: &[i64], order_at: Option<i64>| {
+        let sales = [sale(1, None, Told::Sold { revision: 5, left: 8 }), second];
+        let history = changes.iter().map(|&revision| (revision, (2, 18 - 2 * revision))).collect();
+        let orders = order_at.map(|revision| (&b"o"[..], revision)).into_iter().collect();
+        std::panic::catch_unwind(|| check(&sales, history, &orders)).is_ok()
+    };
+    let sold = || Told::Sold { revision: 6, left: 6 };
+    assert!(passes(sale(2, Some("o"), sold()), &[5, 6], Some(6)));
+    assert!(passes(sale(2, None, Told::Unknown), &[5, 6], None));
+    assert!(!passes(sale(2, None, sold()), &[5, 6, 7], None), "it was sold twice");
+    assert!(!passes(sale(2, None, sold()), &[5], None), "it was lost");
+    assert!(!passes(sale(0, None, sold()), &[5, 6], None), "it overtook a later sale");
+    assert!(!passes(sale(2, None, Told::NotApplied), &[5, 6], None), "it was applied");
+    assert!(!passes(sale(2, Some("o"), Told::Unknown), &[5], Some(6)), "its order took nothing");
+    assert!(!passes(sale(0, None, Told::SoldOut), &[5], None), "enough were left");
 }
 
 #[tokio::test]
