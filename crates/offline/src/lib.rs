@@ -683,6 +683,37 @@ mod tests {
         preview().accept_loss(consent).unwrap();
     }
 
+    /// A running node would give these copies to its peers.
+    #[test]
+    fn a_value_is_not_lost_while_a_state_that_was_given_up_has_it() {
+        for kept in ["aside.2/db-1-0", "damaged", "unrelated"] {
+            let home = tempfile::tempdir().unwrap();
+            let (state, entries) = (home.path().join("state"), history(50, 1 << 40));
+            let open = || Store::open(&state, StoreConfig::small(), Arc::new(|_| true)).unwrap();
+            let store = open();
+            let live = ReadableState::databases_in(&state).unwrap()[0].clone().unwrap();
+            store.apply(&entries[..40]).unwrap();
+            store.snapshot_and_wait().unwrap();
+            std::fs::create_dir_all(state.join(kept)).unwrap();
+            for name in ["VALUES", "000000.slots", "000000.values"] {
+                std::fs::copy(live.join(name), state.join(kept).join(name)).unwrap();
+            }
+            store.apply(&entries[40..]).unwrap();
+            store.snapshot_and_wait().unwrap();
+            drop(store);
+            std::fs::remove_file(live.join("000000.values")).unwrap();
+
+            let preview = Recovery::open(home.path(), &home.path().join("run"))
+                .unwrap()
+                .preview(|_| {})
+                .unwrap();
+            assert_eq!(preview.remains.lost_values.is_empty(), kept != "unrelated", "{kept}");
+            let consent = preview.consent_needed();
+            preview.accept_loss(consent).unwrap();
+            assert_eq!(open().damage().missing_values == 0, kept != "unrelated", "{kept}");
+        }
+    }
+
     #[test]
     fn only_the_sole_voter_itself_keeps_the_revisions_of_its_last_writes() {
         let preview_of = |disk| preview_in(tempfile::tempdir().unwrap().path(), disk);

@@ -133,6 +133,10 @@ impl Remains {
                 foreign = Some((path, None));
                 continue;
             }
+            state.supply_from_kept(
+                state_dir,
+                log.map(|log| log.reader).filter(|_| cluster.is_known()),
+            )?;
             faults.extend_from_slice(state.faults());
             let is_usable_as_it_is =
                 is_live && state.faults().is_empty() && !state.has_values_elsewhere();

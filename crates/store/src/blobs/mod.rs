@@ -83,7 +83,7 @@ pub(crate) use self::mirror::Mirror;
 pub(crate) use self::peers::fitting;
 pub use self::peers::{Answered, Holding, Peers, SlotList, ValueReply, ValueRequest, Waiter};
 pub(crate) use self::read_back::{ReadBack, WrittenFiles};
-pub(crate) use self::readable::{NewBlobs, ReadableBlobs};
+pub(crate) use self::readable::{NewBlobs, ReadableBlobs, Trust};
 pub(crate) use self::search::Copies;
 pub(crate) use self::store::{BlobStore, recorded_damage};
 pub(crate) use self::survey::Survey;

@@ -4,6 +4,7 @@
 //! other value that a row refers to is *lacking*. The new database records it as lost, and has zeroes in
 //! its place. So a read of it fails alone, and the database can still be copied to other members.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
@@ -31,6 +32,15 @@ use crate::slot::Slot;
 /// One thread would wait for each of its reads in turn.
 const FILES_READ_AT_ONCE: usize = 6;
 
+/// What identifies a copy of a lacking value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    /// Only its hash does.
+    Hash,
+    /// If its hash is not known, its id and length do, since the database has applied these very values.
+    OwnHistory,
+}
+
 /// What the blob files of a database have for its rows.
 pub(crate) struct ReadableBlobs {
     catalog: BlobCatalog,
@@ -38,8 +48,9 @@ pub(crate) struct ReadableBlobs {
     unsound: BTreeSet<u64>,
     /// The length of each value that a row refers to, and that the files cannot give.
     lacking: BTreeMap<ValueId, u32>,
-    /// Other files, and the checks by which the lacking values are sought in those.
-    copies: Vec<(Copies, BTreeMap<ValueId, Slot>)>,
+    /// The hash of each of those that has been found elsewhere, and the place among `sources` that has it.
+    supplied: BTreeMap<ValueId, (Slot, usize)>,
+    sources: Vec<Copies>,
 }
 
 impl ReadableBlobs {
@@ -101,34 +112,7 @@ impl ReadableBlobs {
             let detail = format!("a row of revision {} has no intact value", id.index);
             faults.push(StoreError::damaged(path, detail));
         }
-        Ok(Self { catalog, unsound, lacking, copies: Vec::new() })
-    }
-
-    /// Takes each lacking value that matches a hash anywhere in the database's own files. `checks` has those of
-    /// their `rows`. A value with a tombstone stays lacking, since its row is an old one.
-    ///
-    /// A crash leaves a file with the entries 1 to 20 beside rows of entry 10, and the replay writes 11 to 30. Only
-    /// the list said that the first ends at 10, and one that is made from the files has no room for both. Or a slot
-    /// is intact, but its damaged neighbour seems to overlap it.
-    pub fn search_own_files(
-        &mut self,
-        rows: &dyn Rows,
-        checks: Vec<Slot>,
-    ) -> Result<(), StoreError> {
-        if checks.is_empty() {
-            return Ok(());
-        }
-        let mut checks: BTreeMap<_, _> = checks.into_iter().map(|slot| (slot.id, slot)).collect();
-        for replaced in rows.replaced() {
-            checks.remove(&replaced?);
-        }
-        let own =
-            Copies::in_directories(self.catalog.context().disk(), &[self.catalog.path().into()]);
-        for row in checks.values_mut().filter(|row| !row.has_check()) {
-            *row = own.any(row.id, row.len).map_or(*row, |value| Slot::new(row.id, 0, &value));
-        }
-        self.supply_from(own, checks.into_values().collect());
-        Ok(())
+        Ok(Self { catalog, unsound, lacking, supplied: BTreeMap::new(), sources: Vec::new() })
     }
 
     /// What is known of each lacking value: the hash in its row, or else the check in its slot. `rows` has the
@@ -155,14 +139,51 @@ impl ReadableBlobs {
         checks.into_values().collect()
     }
 
-    /// From now on, a lacking value is taken from `copies` if its hash is among the `checks`.
-    pub fn supply_from(&mut self, copies: Copies, checks: Vec<Slot>) {
-        self.copies.push((copies, checks.into_iter().map(|slot| (slot.id, slot)).collect()));
+    /// Seeks in `copies` each value that is still lacking, by its slot among `checks`, which are in order.
+    pub fn supply_from(
+        &mut self,
+        copies: Copies,
+        checks: impl IntoIterator<Item = Slot>,
+        trust: Trust,
+    ) {
+        for slot in checks {
+            let Entry::Vacant(unsupplied) = self.supplied.entry(slot.id) else { continue };
+            let is_believed = trust == Trust::OwnHistory && !slot.has_check();
+            let found =
+                if is_believed { copies.any(slot.id, slot.len) } else { copies.matching(slot) };
+            if let Some(value) = found {
+                unsupplied.insert((Slot::new(slot.id, 0, &value), self.sources.len()));
+            }
+        }
+        self.sources.push(copies);
     }
 
-    /// A lacking value that has been [supplied](Self::supply_from).
-    pub fn copy_of(&self, id: ValueId) -> Option<Bytes> {
-        self.copies.iter().find_map(|(copies, checks)| copies.matching(*checks.get(&id)?))
+    /// Whether a row refers to this value, and neither the files nor any copies have it.
+    pub fn is_lost(&self, id: ValueId) -> bool {
+        self.lacking.contains_key(&id) && !self.supplied.contains_key(&id)
+    }
+
+    /// Whether no value is lost.
+    pub fn has_all(&self) -> bool {
+        self.supplied.len() == self.lacking.len()
+    }
+
+    pub fn has_supplied_values(&self) -> bool {
+        !self.supplied.is_empty()
+    }
+
+    /// A lacking value, if it has been supplied. It was then not named as lost, so it must not become so now.
+    fn copy_of(&self, id: ValueId) -> Result<Option<Bytes>, StoreError> {
+        let changed = || {
+            StoreError::damaged(
+                self.catalog.path(),
+                "a copy of a value does not read the same twice",
+            )
+        };
+        let read = |&(slot, source): &(Slot, usize)| {
+            self.sources[source].matching(slot).ok_or_else(changed)
+        };
+        self.supplied.get(&id).map(read).transpose()
     }
 
     /// The values that rows refer to, and that the files cannot give.
@@ -176,15 +197,14 @@ impl ReadableBlobs {
         NewBlobs { path: target, context: self.catalog.context(), list, damage }
     }
 
-    /// Adds the values of the new database's `rows`, which have applied `index`, and saves their list. `elsewhere` may supply
-    /// one that is lacking. A file that needs no change is linked, so only the damaged ones take room.
+    /// Adds the values of the new database's `rows`, which have applied `index`, and saves their list.
+    /// A file that needs no change is linked, so only the damaged ones take room.
     ///
     /// Returns the values that need a tombstone, or the collector would keep them for ever.
     pub fn finish_copy(
         &self,
         mut output: NewBlobs<'_>,
         (rows, index): (&dyn Rows, Index),
-        elsewhere: &dyn Fn(ValueId) -> Option<Bytes>,
     ) -> Result<Vec<ValueId>, StoreError> {
         let mut still_lacking = BTreeMap::new();
         for reference in rows.references().take_while(|_| !self.lacking.is_empty()) {
@@ -198,7 +218,7 @@ impl ReadableBlobs {
             let mut values = BTreeMap::new();
             let end = file.map_or(Index(u64::MAX), |file| file.last());
             while let Some((&id, &len)) = lacking.next_if(|(id, _)| id.index <= end) {
-                values.insert(id, elsewhere(id).map_or(Value::Lost(len), Value::Intact));
+                values.insert(id, self.copy_of(id)?.map_or(Value::Lost(len), Value::Intact));
             }
             if let Some(file) = file {
                 if values.is_empty() && !self.unsound.contains(&file.record().number) {

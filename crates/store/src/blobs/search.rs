@@ -1,32 +1,43 @@
-//! Looks for values in blob files that belong to no open state, or that may be damaged in any way.
+//! Looks for values in blob files and logs that belong to no open state, or that may be damaged in any way.
 //!
-//! A value is found if its slot and its bytes are intact. Neither a list nor any other slot is relied on.
+//! A running node, a fetch and a rescue all search through [`Copies`]. In a file, a value is found if its slot and its
+//! bytes are intact. Neither a list nor any other slot is relied on.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_disk::{Disk, OpenMode};
 use tidemark_kv::ValueId;
-use tidemark_log::Index;
+use tidemark_log::{Index, KeptLog, Reader};
 
 use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord, FileSum, SLOTS, number_of};
+use super::logged::{IsWanted, SearchedLog, value_among};
 use super::peers::Holding;
 use super::salvage::SlotTable;
 use crate::error::{At, StoreError, twice};
+use crate::files::directory::StateDirectory;
 use crate::files::durable;
 use crate::migration::guess_slot_bytes;
 use crate::slot::Slot;
 
-/// Blob files that may have a copy of a value. They may be of another history, so only a hash identifies it.
+/// Places that may have a copy of a value. They may be of another history, so only a hash identifies it.
 #[derive(Default)]
-pub(crate) struct Copies(Vec<SearchedFile>);
+pub(crate) struct Copies(Vec<Place>);
+
+enum Place {
+    File(SearchedFile),
+    Log(SearchedLog),
+    KeptLog(Box<KeptLog>),
+    Memory(BTreeMap<ValueId, Bytes>),
+}
 
 impl Copies {
     pub(super) fn in_files(files: impl IntoIterator<Item = Arc<BlobFile>>) -> Self {
-        Self(files.into_iter().map(SearchedFile::new).collect())
+        Self(files.into_iter().map(|file| Place::File(SearchedFile::new(file))).collect())
     }
 
     /// The blob files in those of the `directories` that can be listed.
@@ -34,26 +45,73 @@ impl Copies {
         Self::in_files(directories.iter().flat_map(|path| files_in(disk, path)).flatten())
     }
 
-    /// An intact value with this id and length, which may be of any history.
-    pub(super) fn any(&self, id: ValueId, len: u32) -> Option<Bytes> {
-        self.intact(id, len).next()
+    pub fn in_log(log: &Reader) -> Self {
+        Self(vec![Place::Log(SearchedLog::new(log.clone()))])
     }
 
-    /// Whether a file that may have this value cannot be read for now.
+    pub fn in_kept_logs(logs: impl IntoIterator<Item = KeptLog>) -> Self {
+        Self(logs.into_iter().map(|log| Place::KeptLog(log.into())).collect())
+    }
+
+    /// All that a node has set aside in its state's `directory` and beside its `log`. Only an operator deletes that.
+    pub fn set_aside(directory: &StateDirectory, log: Option<&Reader>) -> Self {
+        let files = Self::in_directories(directory.disk(), &directory.databases_aside());
+        files.and(Self::in_kept_logs(log.map(Reader::logs_aside).unwrap_or_default()))
+    }
+
+    pub fn and(mut self, later: Self) -> Self {
+        self.0.extend(later.0);
+        self
+    }
+
+    /// Reads the `wanted` values into memory, because their files are about to move.
+    pub fn load(&self, wanted: impl Iterator<Item = Slot>) -> Self {
+        Self(vec![Place::Memory(
+            wanted.filter_map(|it| Some((it.id, self.matching(it)?))).collect(),
+        )])
+    }
+
+    /// The first intact value with this id and length that `is_wanted`. It is unconfirmed. Without one, this says
+    /// whether a place that cannot be read for now may have it.
+    pub(super) fn find(&self, id: ValueId, len: u32, is_wanted: IsWanted<'_>) -> Holding<Bytes> {
+        let mut none = Holding::Lacking;
+        for place in &self.0 {
+            let holding = match place {
+                Place::File(file) => file.get(id, len),
+                Place::Log(log) => value_among(log.entries_at(id.index), (id, len), is_wanted),
+                Place::KeptLog(log) => value_among(log.entries_at(id.index), (id, len), is_wanted),
+                Place::Memory(values) => {
+                    values.get(&id).cloned().map_or(Holding::Lacking, Holding::Unconfirmed)
+                }
+            };
+            match holding {
+                Holding::Unconfirmed(ref value) if is_wanted(value) => return holding,
+                Holding::Unreadable => none = holding,
+                _ => {}
+            }
+        }
+        none
+    }
+
+    /// An intact value with this id and length, which may be of any history.
+    pub(super) fn any(&self, id: ValueId, len: u32) -> Option<Bytes> {
+        self.find(id, len, &|_| true).unconfirmed()
+    }
+
+    /// Whether a place that may have this value cannot be read for now.
     pub(super) fn may_have(&self, slot: Slot) -> bool {
-        self.0.iter().any(|file| file.get(slot.id, slot.len) == Holding::Unreadable)
+        self.find(slot.id, slot.len, &|_| false) == Holding::Unreadable
     }
 
     /// The value that has the hash in `slot`.
     pub(super) fn matching(&self, slot: Slot) -> Option<Bytes> {
-        self.intact(slot.id, slot.len).find(|value| slot.matches(value))
+        self.find(slot.id, slot.len, &|value| slot.matches(value)).unconfirmed()
     }
+}
 
-    fn intact(&self, id: ValueId, len: u32) -> impl Iterator<Item = Bytes> {
-        self.0.iter().filter_map(move |file| match file.get(id, len) {
-            Holding::Unconfirmed(value) => Some(value),
-            _ => None,
-        })
+impl Holding<Bytes> {
+    fn unconfirmed(self) -> Option<Bytes> {
+        if let Self::Unconfirmed(value) = self { Some(value) } else { None }
     }
 }
 

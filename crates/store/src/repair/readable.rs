@@ -6,7 +6,6 @@
 //! The rows that can be read in a span are kept. Most are right, and without them every slot that was sold
 //! in the span would look free.
 
-mod logged;
 mod relations;
 mod rewrite;
 
@@ -22,13 +21,14 @@ use tidemark_disk::{Disk, RealDisk};
 use tidemark_kv::auth::{Policy, locked_row};
 use tidemark_kv::lease::Age;
 use tidemark_kv::{
-    Clears, Effect, Effects, Membership, Progress, Quarantine, Table, ValueId, Write, writes_of,
+    Clears, Effect, Effects, Membership, Progress, Quarantine, Table, Write, writes_of,
 };
 use tidemark_log::{Index, Position, Reader};
 
-use self::logged::LoggedValues;
 pub use self::rewrite::Tail;
-use crate::blobs::{BlobContext, BlobList, Copies, NO_CHECK, ReadBack, ReadableBlobs, Slot};
+use crate::blobs::{
+    BlobContext, BlobList, Copies, NO_CHECK, ReadBack, ReadableBlobs, Rows, Slot, Trust,
+};
 use crate::config::StoreConfig;
 use crate::database::renumbering::Renumbering;
 use crate::database::{create_empty, open_rows};
@@ -59,16 +59,9 @@ pub struct ReadableState {
     renumbering: Renumbering,
     blobs: ReadableBlobs,
     context: Arc<BlobContext>,
-    logs: Vec<LoggedValues>,
-    /// The place among those of a log that has each lacking value.
-    logged: BTreeMap<ValueId, usize>,
-    /// The lacking values that lay behind the end of a log. Its repair moves those segments, so they are held here.
-    cut_off: BTreeMap<ValueId, Bytes>,
     progress: Progress,
     faults: Vec<StoreError>,
     lost_values: Vec<LostValue>,
-    /// How many more values are lost, of keys that a large delete hides.
-    hidden_lost_values: usize,
     /// See [`Self::note_first_lost`].
     noted_first_lost: Option<Index>,
     /// What it has on record as a seed, with what [`Self::note_ended_leases`] has added.
@@ -143,56 +136,107 @@ impl ReadableState {
             renumbering,
             blobs,
             context,
-            logs: logs.iter().cloned().map(LoggedValues::new).collect(),
-            logged: BTreeMap::new(),
-            cut_off: BTreeMap::new(),
             progress,
             faults,
             lost_values,
-            hidden_lost_values: 0,
             noted_first_lost: None,
             ended_leases,
             are_users_changed_later: false,
         };
         let checks = state.checks_in_rows()?;
-        state.search_logs(checks.clone(), own_log);
-        state.blobs.search_own_files(&state.records.get(), checks)?;
+        state.search_logs(&checks, logs, own_log);
+        state.search_own_files(checks)?;
         state.find_lost_values().map(|()| state)
     }
 
     /// Takes lost values, by their hashes, from the blob files in these `directories`. Returns whether it has
     /// found any.
     pub fn supply_from(&mut self, directories: &[PathBuf]) -> Result<bool, StoreError> {
-        let copies = Copies::in_directories(self.context.disk(), directories);
-        let checks = self.blobs.checks(&self.checks_in_rows()?, &copies);
-        self.blobs.supply_from(copies, checks);
+        self.supply_from_copies(|disk| Copies::in_directories(disk, directories))
+    }
+
+    /// Likewise from all that a node with the state in `path` would give its peers if it ran: its other database, and
+    /// what it has set aside there or beside its `log`.
+    pub fn supply_from_kept(
+        &mut self,
+        path: &Path,
+        log: Option<&Reader>,
+    ) -> Result<bool, StoreError> {
+        let databases = Self::databases_in(path)?.into_iter().flatten();
+        let others: Vec<_> = databases.filter(|it| it != self.context.directory.root()).collect();
+        self.supply_from_copies(|disk| {
+            Copies::in_directories(disk, &others)
+                .and(Copies::set_aside(&StateDirectory::new(path), log))
+        })
+    }
+
+    fn supply_from_copies(
+        &mut self,
+        copies: impl FnOnce(&Arc<dyn Disk>) -> Copies,
+    ) -> Result<bool, StoreError> {
         let lost_before = self.lost_values.len();
-        self.find_lost_values()?;
+        if !self.blobs.has_all() {
+            let copies = copies(self.context.disk());
+            let checks = self.blobs.checks(&self.unreplaced(self.checks_in_rows()?)?, &copies);
+            self.blobs.supply_from(copies, checks, Trust::Hash);
+            self.find_lost_values()?;
+        }
         Ok(self.lost_values.len() < lost_before)
     }
 
     /// Finds the lacking values, whose rows have these `checks`, in the logs. Any log but the one that holds the entry
     /// which was applied last may be of another history, so its value must match the hash.
-    ///
-    /// They are sought in the order of the log, since a read finds out only where its damage ends.
-    fn search_logs(&mut self, mut checks: Vec<Slot>, own_log: Option<usize>) {
-        checks.sort_by_key(|slot| slot.id);
-        for slot in checks {
-            let has_it = |at: &usize| {
-                self.logs[*at].get(slot.id).is_some_and(|value| {
-                    slot.matches(&value)
-                        || (Some(*at) == own_log && value.len() == slot.len as usize)
-                })
-            };
-            if let Some(at) = (0..self.logs.len()).find(has_it) {
-                self.logged.insert(slot.id, at);
-            } else if let Some(value) = self.logs.iter().find_map(|log| log.cut_off(slot)) {
-                self.cut_off.insert(slot.id, value);
+    fn search_logs(&mut self, checks: &[Slot], logs: &[Reader], own_log: Option<usize>) {
+        let (blobs, checks) = (&mut self.blobs, checks.iter().copied());
+        for (at, log) in logs.iter().enumerate() {
+            if Some(at) == own_log {
+                let unhashed =
+                    checks.clone().map(|it| Slot::with_check(it.id, 0, it.len, NO_CHECK));
+                blobs.supply_from(Copies::in_log(log), unhashed, Trust::OwnHistory);
+            } else {
+                blobs.supply_from(Copies::in_log(log), checks.clone(), Trust::Hash);
             }
+        }
+        // These may lie behind a bad record that has ended a log. Its repair moves those segments.
+        for log in logs {
+            if blobs.has_all() {
+                return;
+            }
+            let [own, beside] = log.logs_cut_off().map(|log| Copies::in_kept_logs([log]));
+            let (last, lost) =
+                (log.terms().last().index, checks.clone().filter(|it| blobs.is_lost(it.id)));
+            let cut_off =
+                own.load(lost.clone().filter(|it| it.id.index > last)).and(beside.load(lost));
+            blobs.supply_from(cut_off, checks.clone(), Trust::Hash);
         }
     }
 
-    /// The checks that the rows have of the lacking values.
+    /// Takes each lacking value that matches a hash anywhere in the database's own files.
+    ///
+    /// A crash leaves a file with the entries 1 to 20 beside rows of entry 10, and the replay writes 11 to 30. Only
+    /// the list said that the first ends at 10, and one that is made from the files has no room for both. Or a slot
+    /// is intact, but its damaged neighbour seems to overlap it.
+    fn search_own_files(&mut self, checks: Vec<Slot>) -> Result<(), StoreError> {
+        if !self.blobs.has_all() {
+            let own = Copies::in_directories(
+                self.context.disk(),
+                &[self.context.directory.root().into()],
+            );
+            self.blobs.supply_from(own, self.unreplaced(checks)?, Trust::OwnHistory);
+        }
+        Ok(())
+    }
+
+    /// Leaves out the values that have tombstones. Their rows are old ones, and must not be served as the latest.
+    fn unreplaced(&self, checks: Vec<Slot>) -> Result<Vec<Slot>, StoreError> {
+        let mut checks: BTreeMap<_, _> = checks.into_iter().map(|slot| (slot.id, slot)).collect();
+        for replaced in self.records().replaced() {
+            checks.remove(&replaced?);
+        }
+        Ok(checks.into_values().collect())
+    }
+
+    /// The checks that the rows have of the lacking values, in the order of the log.
     fn checks_in_rows(&self) -> Result<Vec<Slot>, StoreError> {
         let (records, lacking, mut checks) = (self.records(), self.blobs.lacking(), Vec::new());
         for record in records.with_prefix(ROW).take_while(|_| !lacking.is_empty()) {
@@ -201,42 +245,28 @@ impl ReadableState {
             let id = row.meta.value_id();
             checks.extend(lacking.get(&id).map(|len| Slot::with_check(id, 0, *len, check)));
         }
+        checks.sort_by_key(|slot| slot.id);
         Ok(checks)
     }
 
     /// A key that a large delete hides is not named. The operator would put it again, and so undo its deletion.
     fn find_lost_values(&mut self) -> Result<(), StoreError> {
-        let (records, lacking) = (self.records(), self.blobs.lacking());
-        if lacking.is_empty() {
+        if self.blobs.lacking().is_empty() {
             return Ok(());
         }
-        let (clears, mut lost, mut hidden) = (clears_in(records)?, Vec::new(), 0);
+        let records = self.records();
+        let (clears, mut lost) = (clears_in(records)?, Vec::new());
         for record in records.with_prefix(ROW) {
             let record = record?;
             let row = records.row(&record)?;
             let id = row.meta.value_id();
-            if !lacking.contains_key(&id)
-                || self.logged.contains_key(&id)
-                || self.cut_off.contains_key(&id)
-                || self.blobs.copy_of(id).is_some()
-            {
-                continue;
-            }
-            if row.hidden_at(&clears).is_some() {
-                hidden += 1;
-            } else {
+            if self.blobs.is_lost(id) && row.hidden_at(&clears).is_none() {
                 let key = Bytes::copy_from_slice(row.key);
                 lost.push(LostValue { key, revision: self.renumbering.revision_of(id.index) });
             }
         }
         self.lost_values = lost;
-        self.hidden_lost_values = hidden;
         Ok(())
-    }
-
-    fn value_elsewhere(&self, id: ValueId) -> Option<Bytes> {
-        let in_log = self.logged.get(&id).and_then(|at| self.logs[*at].get(id));
-        in_log.or_else(|| self.cut_off.get(&id).cloned()).or_else(|| self.blobs.copy_of(id))
     }
 
     fn records(&self) -> &dyn Records {
@@ -402,7 +432,7 @@ impl ReadableState {
     /// Whether the log, or what was [supplied](Self::supply_from), has values that its own files lack. Only
     /// [`replace_state`] keeps those.
     pub fn has_values_elsewhere(&self) -> bool {
-        self.lost_values.len() + self.hidden_lost_values < self.blobs.lacking().len()
+        self.blobs.has_supplied_values()
     }
 
     /// The spans in which rows could not be read, now or by an earlier rescue.

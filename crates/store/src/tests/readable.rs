@@ -508,6 +508,7 @@ fn a_rescue_gives_no_value_to_a_row_that_is_known_to_be_replaced() {
     store.snapshot_and_wait().unwrap();
     drop(store);
     flip(&live_database(dir.path()).join("VALUES"), 3);
-    let readable = ReadableState::read(&live_database(dir.path()), &[], &mut |_| {}).unwrap();
+    let mut readable = ReadableState::read(&live_database(dir.path()), &[], &mut |_| {}).unwrap();
     assert_eq!(readable.lost_values().len(), 1);
+    assert_eq!(readable.supply_from(&[live_database(dir.path())]), Ok(false), "nor from a base");
 }

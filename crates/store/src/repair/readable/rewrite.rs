@@ -99,10 +99,7 @@ impl Rewrite<'_> {
             self.set_row(self.index(), (Table::Auth, key.into(), value))?;
             self.batch.record(layout::HAD_USERS_KEY, &[]);
         }
-        let elsewhere = |id| state.value_elsewhere(id);
-        for orphan in
-            state.blobs.finish_copy(blobs, (&self.rocks.db(), self.index()), &elsewhere)?
-        {
+        for orphan in state.blobs.finish_copy(blobs, (&self.rocks.db(), self.index()))? {
             self.batch.blob_tombstone(orphan, self.index());
             self.count_record()?;
         }
