@@ -23,7 +23,10 @@ const WAIT_MAX: Duration = Duration::from_secs(2);
 /// answered lacks it, and fails if none has answered.
 pub(crate) async fn fetch(handshake: &Handshake, base: Position) -> io::Result<Option<Entry>> {
     let partners = handshake.roster.borrow().value_partners(handshake.disk).unwrap_or_default();
-    let request = &framed(&StateRequest::Entries { first: base.index, last: base.index }.encode());
+    let request = &framed(
+        &StateRequest::Entries { first: base.index, last: base.index, with_cut_off: false }
+            .encode(),
+    );
     let ask = |member| async move {
         timeout(WAIT_MAX, Link::new(member, Purpose::Values).call(handshake, request)).await?
     };

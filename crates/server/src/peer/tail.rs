@@ -101,7 +101,7 @@ async fn fetch(
     let (mut first, last) = (*wanted.start(), *wanted.end());
     let mut fetched = BTreeMap::new();
     while first <= last {
-        let request = framed(&StateRequest::HeldEntries { first, last }.encode());
+        let request = framed(&StateRequest::Entries { first, last, with_cut_off: true }.encode());
         let reply = timeout(CALL_TIME_MAX, link.call(handshake, &request)).await;
         let Ok(Ok((StateReply::Entries(mut entries), _))) = reply else { break };
         entries.retain(|entry| (first..=last).contains(&entry.index));

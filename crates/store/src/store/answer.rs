@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_kv::View;
-use tidemark_log::{Index, Reader};
+use tidemark_log::Index;
 
 use super::Store;
 use crate::database::Database;
@@ -92,15 +92,9 @@ impl Store {
             StateRequest::Page(ref from) => StateReply::Page(
                 self.unopened().map_or_else(|| self.view().page(from), |it| it.page(from)),
             ),
-            StateRequest::Entries { first, last } => {
-                StateReply::Entries(logged_entries(&self.factory, Reader::entries, first, last)?)
+            StateRequest::Entries { first, last, with_cut_off } => {
+                StateReply::Entries(logged_entries(&self.factory, first..=last, with_cut_off)?)
             }
-            StateRequest::HeldEntries { first, last } => StateReply::Entries(logged_entries(
-                &self.factory,
-                Reader::held_entries,
-                first,
-                last,
-            )?),
             StateRequest::RawFiles(id) => StateReply::RawFiles(self.checkpoints.create_raw(
                 id,
                 &self.database(),

@@ -61,20 +61,14 @@ pub enum StateRequest {
     RawFiles(u64),
     /// What has changed in a range of a checkpoint's rows. No piece may have been asked for yet.
     Rows(RowRequest),
-    /// The first entries of the log among these, for a member that mends its state. They need not be committed.
+    /// The first of these entries that the log has. They need not be committed, so the receiver must prove them.
     Entries {
         /// The first that is wanted.
         first: Index,
         /// The last that is wanted.
         last: Index,
-    },
-    /// The first entries among these that the log has, or had until damage cut them off. They may have gaps.
-    /// They are for a member that can prove which of them its own log had.
-    HeldEntries {
-        /// The first that is wanted.
-        first: Index,
-        /// The last that is wanted.
-        last: Index,
+        /// Whether those that damage has cut off the log are wanted too. The reply may then have gaps.
+        with_cut_off: bool,
     },
     /// These ranges of records, by their first and last keys, are known to differ between members.
     Differences(Vec<[Vec<u8>; 2]>),
@@ -166,8 +160,9 @@ impl StateRequest {
             }
             Self::IsReconciled => put(&mut out, &[21, 0]),
             Self::RawFiles(checkpoint) => put(&mut out, &[6, checkpoint]),
-            Self::Entries { first, last } => put(&mut out, &[8, first.0, last.0]),
-            Self::HeldEntries { first, last } => put(&mut out, &[30, first.0, last.0]),
+            Self::Entries { first, last, with_cut_off } => {
+                put(&mut out, &[if with_cut_off { 30 } else { 8 }, first.0, last.0]);
+            }
             Self::Rows(ref request) => {
                 out.push(7);
                 request.encode(&mut out);
@@ -214,8 +209,9 @@ impl StateRequest {
                 offset: numbers::<1>(&mut bytes)?[0],
             },
             4 => Self::Release(first, second.checked_sub(1)),
-            8 => Self::Entries { first: Index(first), last: Index(second) },
-            30 => Self::HeldEntries { first: Index(first), last: Index(second) },
+            8 | 30 => {
+                Self::Entries { first: Index(first), last: Index(second), with_cut_off: kind == 30 }
+            }
             _ => return None,
         };
         bytes.is_empty().then_some(request)

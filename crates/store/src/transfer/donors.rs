@@ -130,16 +130,21 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Has the first donor make a checkpoint, runs `task` on its listing, and lets it go.
+    /// Has the first donor make a checkpoint that has applied `at_least`, or else list its [raw files](super::raw).
+    /// Runs `task` on that listing, and lets it go.
     pub fn with_checkpoint<T>(
         &self,
-        at_least: Index,
+        at_least: Option<Index>,
         task: impl FnOnce(Listing) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        let outcome = match self.ask(&StateRequest::Checkpoint(self.checkpoint, at_least))? {
-            StateReply::Checkpoint(listing) if listing.progress.position.index >= at_least => {
-                task(listing)
+        let id = self.checkpoint;
+        let request =
+            at_least.map_or(StateRequest::RawFiles(id), |it| StateRequest::Checkpoint(id, it));
+        let outcome = match (self.ask(&request)?, at_least) {
+            (StateReply::Checkpoint(it), Some(index)) if it.progress.position.index >= index => {
+                task(it)
             }
+            (StateReply::RawFiles(listing), None) => task(listing),
             _ => Err(unexpected()),
         };
         // If the donor does not hear this, its checkpoint expires.
@@ -178,27 +183,35 @@ impl<'a> Session<'a> {
         (place, file): (usize, &FileInfo),
         mut take: impl FnMut(&[u8]) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        let (checkpoint, place) = (self.checkpoint, place as u64);
+        let (mut digest, mut size) = (digest(), 0);
+        self.read_pieces((place, file), |bytes| {
+            digest.update(bytes);
+            size += bytes.len() as u64;
+            take(bytes)
+        })?;
+        if file.verify(file.name.as_ref(), size, &digest).is_err() {
+            self.ask(&StateRequest::Release(self.checkpoint, Some(place as u64)))?;
+            return Err(StoreError::donor(format!("its {} fails its checksum", file.name)));
+        }
+        Ok(())
+    }
+
+    /// Passes the pieces of that file to `take` as they have arrived, in order.
+    pub fn read_pieces(
+        &self,
+        (place, file): (usize, &FileInfo),
+        mut take: impl FnMut(&[u8]) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
         let piece = |&offset: &u64| match self.ask(&StateRequest::Piece {
-            checkpoint,
-            file: place,
+            checkpoint: self.checkpoint,
+            file: place as u64,
             offset,
         })? {
             StateReply::Piece(bytes) => Ok(bytes),
             _ => Err(unexpected()),
         };
-        let (mut digest, mut size) = (digest(), 0);
         let offsets: Vec<_> = (0..file.size).step_by(PIECE_BYTES).collect();
-        in_order((REQUESTS_MAX, &offsets), piece, |_, bytes| {
-            digest.update(&bytes);
-            size += bytes.len() as u64;
-            take(&bytes)
-        })?;
-        if file.verify(file.name.as_ref(), size, &digest).is_err() {
-            self.ask(&StateRequest::Release(checkpoint, Some(place)))?;
-            return Err(StoreError::donor(format!("its {} fails its checksum", file.name)));
-        }
-        Ok(())
+        in_order((REQUESTS_MAX, &offsets), piece, |_, bytes| take(&bytes))
     }
 
     fn ask_donor(&self, donor: usize, request: &StateRequest) -> Result<StateReply, StoreError> {

@@ -111,7 +111,7 @@ pub(crate) fn fetch(
     let summary = fetch.copy_values()?;
 
     let target = &place.database;
-    let assembled = fetch.session.with_checkpoint(plan.at_least, |listing| {
+    let assembled = fetch.session.with_checkpoint(Some(plan.at_least), |listing| {
         refuse_names_of_blobs(&listing)?;
         if let Some(rows) = fetch.base_for(Summary { later_bytes: 0, ..summary }) {
             match fetch.update(rows, &listing, target) {

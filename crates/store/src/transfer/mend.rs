@@ -17,6 +17,7 @@
 //! and has no version that a bad block has replaced. A database that does not even open gives [such pages](super::unopened) too.
 
 use std::cell::{Cell, RefCell};
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use tidemark_kv::{Progress, writes_of};
@@ -231,7 +232,7 @@ impl Mending<'_> {
     /// Some of the entries from `first` on that we have applied. `member` is asked first, and is then the one that gave them.
     fn entries_from(&self, first: Index, member: &mut usize) -> Result<Vec<Entry>, StoreError> {
         let last = self.own.progress().position.index;
-        let own = logged_entries(self.factory, Reader::entries, first, last);
+        let own = logged_entries(self.factory, first..=last, false);
         if own.is_ok() {
             return own;
         }
@@ -240,7 +241,10 @@ impl Mending<'_> {
                 && entries.iter().zip(first.0..).all(|(it, index)| it.index.0 == index)
         };
         for _ in 0..self.members.count() {
-            match self.members.ask(*member, &StateRequest::Entries { first, last }) {
+            match self
+                .members
+                .ask(*member, &StateRequest::Entries { first, last, with_cut_off: false })
+            {
                 Ok(StateReply::Entries(entries)) if are_wanted(&entries) => return Ok(entries),
                 _ => *member = (*member + 1) % self.members.count(),
             }
@@ -249,15 +253,16 @@ impl Mending<'_> {
     }
 }
 
-/// The first entries of this node's log from `first` to `last`.
+/// The first of the `wanted` entries in this node's log.
 pub(crate) fn logged_entries(
     factory: &DatabaseFactory,
-    read: fn(&Reader, Index, Index, usize) -> tidemark_log::Result<Vec<Entry>>,
-    first: Index,
-    last: Index,
+    wanted: RangeInclusive<Index>,
+    with_cut_off: bool,
 ) -> Result<Vec<Entry>, StoreError> {
     let log = factory.context.log.get().ok_or_else(|| StoreError::donor("there is no log"))?;
-    let mut entries = read(&log.bulk(), first, last, LOG_BYTES_MAX).map_err(StoreError::donor)?;
+    let read = if with_cut_off { Reader::held_entries } else { Reader::entries };
+    let mut entries = read(&log.bulk(), *wanted.start(), *wanted.end(), LOG_BYTES_MAX)
+        .map_err(StoreError::donor)?;
     entries.truncate(ENTRIES_MAX);
     Ok(entries)
 }

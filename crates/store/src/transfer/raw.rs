@@ -19,16 +19,14 @@ use bytes::Bytes;
 use tidemark_disk::{BLOCK, RealDisk};
 use tidemark_log::{Files, Index};
 
-use super::call::{StateReply, StateRequest};
-use super::donors::{Donors, REQUESTS_MAX};
-use super::listing::{DAMAGED, LIVE, LOG, Listing, is_of_blobs, is_valid_name};
+use super::donors::{Donors, Session};
+use super::listing::{DAMAGED, LIVE, LOG, is_of_blobs, is_valid_name};
 use crate::blobs::BlobContext;
 use crate::database::Database;
 use crate::error::{At, StoreError, unless_bad};
 use crate::files::checksum::{FileInfo, PIECE_BYTES, crc32c};
 use crate::files::durable;
 use crate::format::write_format_file;
-use crate::parallel::in_order;
 
 /// Where a node has the bytes of one listed file.
 #[derive(Clone)]
@@ -114,41 +112,25 @@ impl Source {
 /// Copies the files of the first donor into the new directory `target`, as a data directory's `log` and `state`.
 /// Returns the last entry that the donor knows to be committed.
 pub fn copy_raw_files(donors: &dyn Donors, target: &Path) -> Result<Index, StoreError> {
-    let id = fastrand::u64(1..);
-    let ask = |request: &StateRequest| match donors.ask(0, request).map_err(StoreError::donor)? {
-        StateReply::Declined(why) => Err(StoreError::donor(format!("it declined: {why}"))),
-        reply => Ok(reply),
-    };
-    let unexpected = || StoreError::donor("its reply does not fit the request");
-    let copy = |listing: Listing| {
+    let session = Session::new(donors, None, false);
+    session.with_checkpoint(None, |listing| {
         donors.note_progress(listing.progress.position.index, listing.bytes());
         for directory in [LOG, LIVE].map(|name| target.join(name)) {
             fs::create_dir_all(&directory).at(&directory)?;
         }
         write_format_file(&target.join("state"), listing.cluster_version)?;
-        for (file, info) in (0..).zip(&listing.files) {
+        for (place, info) in listing.files.iter().enumerate() {
             let path = target.join(&info.name);
             path.parent().map(fs::create_dir_all).transpose().at(&path)?;
             let mut output = File::create_new(&path).at(&path)?;
-            let fetch = |&offset: &u64| ask(&StateRequest::Piece { checkpoint: id, file, offset });
-            let offsets: Vec<_> = (0..info.size).step_by(PIECE_BYTES).collect();
-            in_order((REQUESTS_MAX, &offsets), fetch, |_, reply| {
-                let StateReply::Piece(bytes) = reply else { return Err(unexpected()) };
-                let (piece, crc) = bytes.split_last_chunk().ok_or_else(unexpected)?;
-                if crc32c(piece) != u32::from_le_bytes(*crc) {
-                    return Err(StoreError::donor("a piece was damaged on its way"));
+            session.read_pieces((place, info), |bytes| match bytes.split_last_chunk() {
+                Some((piece, crc)) if crc32c(piece) == u32::from_le_bytes(*crc) => {
+                    output.write_all(piece).at(&path)
                 }
-                output.write_all(piece).at(&path)
+                _ => Err(StoreError::donor("a piece was damaged on its way")),
             })?;
             output.sync_all().at(&path)?;
         }
         Ok(listing.progress.position.index)
-    };
-    let StateReply::RawFiles(listing) = ask(&StateRequest::RawFiles(id))? else {
-        return Err(unexpected());
-    };
-    let copied = copy(listing);
-    // If the donor does not hear this, its links expire.
-    let _ = ask(&StateRequest::Release(id, None));
-    copied
+    })
 }
