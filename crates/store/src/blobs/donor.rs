@@ -186,6 +186,11 @@ impl<T: BlobTombstones> Donor<'_, T> {
         let mut wanted = Vec::new();
         let holds_some = |file: &&Arc<BlobFile>| overlap(&file.ids(), ids);
         for file in files.iter().filter(holds_some) {
+            let own_ids = *ids.start().max(file.ids().start())..=*ids.end();
+            if let Ok(slots) = file.slots_among(&own_ids) {
+                wanted.extend(slots.into_iter().filter(is_wanted));
+                continue;
+            }
             let SalvagedSlots { slots, gaps, has_unreadable_part, .. } =
                 Salvage::open(self.catalog, file)?.slots()?;
             if gaps.iter().any(|gap| overlap(gap, ids)) {

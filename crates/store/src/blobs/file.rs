@@ -19,7 +19,7 @@ use crate::error::{At, StoreError};
 use crate::files::checksum::{CheckedFile, crc32c};
 use crate::files::durable::read_exact;
 use crate::migration::translate_slots;
-use crate::slot::{Slot, runs, runs_within};
+use crate::slot::{SLOT_BYTES, Slot, runs, runs_within};
 
 /// How many slots a search reads around its guess: about a page. It also takes the rest of the pages that those touch.
 const WINDOW_SLOTS: u64 = 140;
@@ -286,13 +286,27 @@ impl BlobFile {
 
     /// Reads all of its slots, and verifies them.
     pub fn slots(&self) -> Result<Vec<Slot>, StoreError> {
+        self.slots_among(&(ValueId { index: Index(0), ordinal: 0 }..=*self.ids().end()))
+    }
+
+    /// The same, but it decodes only those with these `ids`. A file of short values has a dozen lists' worth.
+    pub fn slots_among(&self, ids: &RangeInclusive<ValueId>) -> Result<Vec<Slot>, StoreError> {
         let bytes = self.disk.read(&self.slots_path).at(&self.slots_path)?;
         if crc32c(&bytes) != self.record.slots.crc {
             return Err(StoreError::damaged(&self.slots_path, "it fails its checksum"));
         }
-        let (mut slots, translated) = self.decode_slots(&bytes);
+        // An old slot is judged by its neighbours, so one more is decoded at each end.
+        let wanted = match bytes.as_chunks::<SLOT_BYTES>().0 {
+            all if self.record.is_converted() => {
+                let start = all.partition_point(|it| Slot::decode(it).id < *ids.start());
+                let end = all.partition_point(|it| Slot::decode(it).id <= *ids.end());
+                all[start.min(end).saturating_sub(1)..all.len().min(end + 1)].as_flattened()
+            }
+            _ => &bytes,
+        };
+        let (mut slots, translated) = self.decode_slots(wanted);
         translated.at(&self.values_path)?;
-        slots.retain(|slot| slot.id.index <= self.record.last);
+        slots.retain(|slot| ids.contains(&slot.id) && slot.id.index <= self.record.last);
         Ok(slots)
     }
 

@@ -65,7 +65,7 @@ pub(crate) struct Mirror {
     unlisted_files: Mutex<usize>,
     written: Option<WrittenFiles>,
     /// Whether its files, and the held ones, take longer to read than the donors take to answer.
-    is_remote: bool,
+    pub is_remote: bool,
 }
 
 impl Mirror {

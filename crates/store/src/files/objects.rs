@@ -18,7 +18,9 @@ use crate::error::ObjectFailure;
 
 /// A file is cut into objects of this size, and a shorter last one. This is part of the stored format.
 pub(crate) const OBJECT_BYTES: usize = if cfg!(test) { 96 << 10 } else { 16 << 20 };
-/// Each of six files at once needs its slots, the object that is being read, and the next.
+/// With six files at once, so many objects ahead keep more than a dozen streams busy.
+const READ_AHEAD_OBJECTS: usize = 2;
+/// Each of those files also needs its slots, and the object that is being read.
 const READ_OBJECTS_MAX: usize = 32;
 /// A new backup reads its base's slots only once, and a value only if its donors lack that.
 const BASE_OBJECTS_MAX: usize = 2;
@@ -27,7 +29,7 @@ const STUB_PREFIX: &str = "objects:";
 /// Names an object. The [`Sink`] chooses it.
 pub type ObjectId = [u8; 32];
 
-/// Where the files of a [`StoredBackup`](crate::StoredBackup) are kept. A dozen threads may call it at once.
+/// Where the files of a [`StoredBackup`](crate::StoredBackup) are kept. Twenty threads may call it at once.
 ///
 /// Nothing that it gives is believed: each value and each table is checked as it is read.
 pub trait Objects: Send + Sync {
@@ -242,11 +244,15 @@ struct StoredFile {
 
 impl StoredFile {
     fn object(&self, place: usize) -> Result<Bytes, ObjectFailure> {
-        if let Some(next) = self.stub.objects.get(place + 1).filter(|_| self.reads_ahead)
-            && let (arrival, true) = self.cache.arrival(*next)
-        {
+        let ahead = (place + 1..self.stub.objects.len()).take(if self.reads_ahead {
+            READ_AHEAD_OBJECTS
+        } else {
+            0
+        });
+        for next in ahead {
+            let (arrival, true) = self.cache.arrival(self.stub.objects[next]) else { continue };
             let (stub, objects) = (self.stub.clone(), self.cache.objects.clone());
-            let get = move || _ = arrival.get_or_init(|| stub.get(place + 1, &*objects));
+            let get = move || _ = arrival.get_or_init(|| stub.get(next, &*objects));
             // Without a thread, it is read once it is needed.
             let _ = thread::Builder::new().name("read-ahead".into()).spawn(get);
         }

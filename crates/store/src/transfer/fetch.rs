@@ -338,8 +338,8 @@ impl Fetch<'_> {
         self.session.donors.note_progress(index, table_bytes);
         let survey = self.mirror.survey(self.held.values, index);
         let complete = || self.complete_values(survey, table_bytes, target);
-        // A backup's base may be far away, so that each link is a slow copy or needs a slow read.
-        let garbage = if self.base.is_some() {
+        // A backup's base or its sink may be far away, so that one file takes minutes.
+        let garbage = if self.base.is_some() || self.mirror.is_remote {
             let mut growth = Growth::of(self.factory.context.directory.incoming(), Instant::now());
             self.session.keeping_alive(|| growth.goes_on(Instant::now()), complete)
         } else {
