@@ -18,10 +18,10 @@ use crate::error::ObjectFailure;
 
 /// A file is cut into objects of this size, and a shorter last one. This is part of the stored format.
 pub(crate) const OBJECT_BYTES: usize = if cfg!(test) { 96 << 10 } else { 16 << 20 };
-/// With six files at once, so many objects ahead keep more than a dozen streams busy.
-const READ_AHEAD_OBJECTS: usize = 2;
-/// Each of those files also needs its slots, and the object that is being read.
-const READ_OBJECTS_MAX: usize = 32;
+/// That is the rest of a full blob file, so its reader waits only once.
+const READ_AHEAD_OBJECTS: usize = 4;
+/// A restore writes six files at once. They overlap seven of the backup's, which have their slots too.
+const READ_OBJECTS_MAX: usize = 48;
 /// A new backup reads its base's slots only once, and a value only if its donors lack that.
 const BASE_OBJECTS_MAX: usize = 2;
 const STUB_PREFIX: &str = "objects:";
@@ -29,7 +29,7 @@ const STUB_PREFIX: &str = "objects:";
 /// Names an object. The [`Sink`] chooses it.
 pub type ObjectId = [u8; 32];
 
-/// Where the files of a [`StoredBackup`](crate::StoredBackup) are kept. Twenty threads may call it at once.
+/// Where the files of a [`StoredBackup`](crate::StoredBackup) are kept. Thirty threads may call it at once.
 ///
 /// Nothing that it gives is believed: each value and each table is checked as it is read.
 pub trait Objects: Send + Sync {

@@ -159,6 +159,34 @@ fn a_damaged_value_is_taken_by_its_hash_from_a_base_of_either_version() {
     }
 }
 
+/// One of its values was lost before it was taken.
+#[test]
+fn a_backup_with_the_slots_of_version_2_is_restored_unless_a_value_fails_its_crc() {
+    let (model, store, dir) = filled();
+    flip(&files_named(dir.path(), ".values")[0], 7500);
+    let plan = FetchPlan { takes_what_there_is: true, ..FetchPlan::default() };
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let backup = Store::back_up(&store, plan, None, dirs[0].path()).unwrap();
+    store.view().database().blobs.downgrade_backup(backup.path());
+    let mut listing = backup.listing().clone();
+    for file in &mut listing.files {
+        let bytes = fs::read(backup.path().join(&file.name)).unwrap();
+        (file.size, file.crc) = (bytes.len() as u64, crc32c(&bytes));
+    }
+    fs::write(backup.path().join(Backup::LISTING), listing.encode()).unwrap();
+    let backup = Backup::load(backup.path()).unwrap();
+
+    let (restored, mut model) = (open(dirs[1].path()), model);
+    restored.restore(&backup, &mut drop).unwrap();
+    assert_eq!(restored.damage().revisions, [Index(8)]);
+    model.run(&put("key007", "again")).unwrap();
+    restored.apply(&model.log[100..]).unwrap();
+    assert_eq!(model.assert_prefix(&restored), 101);
+
+    flip(&files_named(backup.path(), ".values")[0], 9500);
+    assert!(open(dirs[2].path()).restore(&backup, &mut drop).unwrap_err().is_damage());
+}
+
 /// A hundred puts of 1,000 bytes, which end with their own CRC and so all have the same one. Those with
 /// the `odd` numbers have other values than usual.
 fn self_checked_history(odd: Range<u8>) -> Serial {

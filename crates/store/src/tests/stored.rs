@@ -251,7 +251,9 @@ fn a_try_whose_sink_fails_at_any_put_is_finished_by_the_next() {
         assert_eq!(error, StoreError::donor("the bucket is full"));
         *it.bucket.puts_left.lock() = None;
         let stored = it.try_from(&it.store, None, work.path()).unwrap();
-        assert!(it.bucket.take_traffic().0 < STATE_BYTES * 5 / 4, "it began again after {puts}");
+        // Two files are written at once, and each is sent again if it was unfinished. So are the tables.
+        let repeated_bytes = it.bucket.take_traffic().0 as u64 - stored.listing().bytes();
+        assert!(repeated_bytes < 2 * (260 << 10) + 30_000, "{repeated_bytes} after {puts}");
         it.restore(&stored).unwrap();
     }
 }
