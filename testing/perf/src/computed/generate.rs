@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rustix::fs::{FallocateFlags, fallocate};
 use tidemark_kv::Progress;
 use tidemark_log::{Position, Term};
@@ -108,6 +108,12 @@ impl<'a> Generator<'a> {
         written.and_then(|()| writer.finish())?;
         let blocks = Blocks::of(shape, numbers, places.clone(), &fs::read(&path)?)?;
         let file = File::options().write(true).open(&path)?;
+        let stored_bytes = file.metadata()?.len() - blocks.end();
+        let is_lean = stored_bytes < TABLE_ROWS as u64 * 3 / 2;
+        ensure!(
+            level > 0 || is_lean,
+            "the bottom level has larger filters than a node would give it"
+        );
         self.state.add_table(&path)?;
 
         let above = (level + 1..shape.levels.len()).flat_map(|level| self.tables_of(level));

@@ -22,7 +22,7 @@ class Filters final : public FilterPolicy {
   const char* CompatibilityName() const override { return upper_->CompatibilityName(); }
 
   FilterBitsBuilder* GetBuilderWithContext(const FilterBuildingContext& table) const override {
-    const bool is_ingested = table.reason == TableFileCreationReason::kMisc;
+    const bool is_ingested = table.reason == TableFileCreationReason::kSstFileWriter;
     const bool is_bottom = is_ingested ? are_ingested_at_bottom_ : table.is_bottommost;
     return (is_bottom ? bottom_ : upper_)->GetBuilderWithContext(table);
   }
