@@ -184,6 +184,10 @@ impl File for RealFile {
         platform::start_writeback(&self.file, offset);
     }
 
+    fn await_writeback(&self) -> io::Result<()> {
+        platform::await_writeback(&self.file)
+    }
+
     fn evict(&self) -> io::Result<()> {
         self.evict_from(0)
     }

@@ -83,6 +83,11 @@ pub trait File: Debug + Send + Sync {
     /// Starts to write the bytes from `offset` on to the disk, and does not wait for that. It makes
     /// nothing durable. It is only advice, and does nothing unless it is overridden.
     fn start_writeback(&self, _offset: u64) {}
+    /// Waits for the writes to the disk that have been started. It makes nothing durable, and does nothing unless it
+    /// is overridden. Treat an error as a failed sync, because the next sync may not report it again.
+    fn await_writeback(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Drops the file's clean pages from the page cache.
     fn evict(&self) -> io::Result<()>;
     /// Drops those from `offset` on. It is only advice, and does nothing unless it is overridden.

@@ -56,6 +56,22 @@ pub(crate) fn start_writeback(file: &fs::File, offset: u64) {
     let _refusal = unsafe { libc::sync_file_range(fd, offset, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
+pub(crate) fn await_writeback(file: &fs::File) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE;
+    #[expect(unsafe_code, reason = "rustix does not wrap this system call")]
+    // SAFETY: The call takes no pointer, and `file` keeps the descriptor open.
+    if unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } == 0 {
+        return Ok(());
+    }
+    let error = io::Error::last_os_error();
+    // A sandbox may lack the call, or forbid it.
+    if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) {
+        Ok(())
+    } else {
+        Err(error)
+    }
+}
+
 pub(crate) fn allocate(file: &fs::File, len: u64) -> io::Result<()> {
     Ok(retry_on_intr(|| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, len))?)
 }

@@ -35,6 +35,10 @@ pub(crate) fn evict_from(_file: &fs::File, _offset: u64) -> io::Result<()> {
 
 pub(crate) fn start_writeback(_file: &fs::File, _offset: u64) {}
 
+pub(crate) fn await_writeback(_file: &fs::File) -> io::Result<()> {
+    Ok(())
+}
+
 pub(crate) fn allocate(_file: &fs::File, _len: u64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }

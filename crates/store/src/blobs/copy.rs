@@ -54,6 +54,7 @@ impl<'a> Copier<'a> {
         let disk = &**catalog.context().disk();
         let mut writer = BlobWriter::create(disk, catalog.path(), number, &pace)?;
         writer.bypass_cache();
+        writer.await_each_piece();
         for (input, kept) in inputs {
             let mut values = input.open_uncached();
             for near in runs_within(kept, READ_BYTES_MAX) {

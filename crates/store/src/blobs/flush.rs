@@ -12,7 +12,7 @@ use super::buffer::Blob;
 use super::catalog::BlobCatalog;
 use super::list::{BlobRecord, VALUES, file_name};
 use super::segment;
-use super::writer::BlobWriter;
+use super::writer::{BlobWriter, Pace};
 use crate::config::ramp;
 use crate::error::StoreError;
 
@@ -70,13 +70,25 @@ impl BlobFlusher {
     }
 
     /// The buffers must not fill up, or the next segment would be copied too, and not shared.
+    fn urgency(&self) -> f32 {
+        let full = self.catalog.context().config.blob_buffer_bytes_max() as u64;
+        let urgency = ramp(self.catalog.buffered_bytes() as u64, (full / 2, full));
+        if self.catalog.is_closed() { 1.0 } else { urgency }
+    }
+
     fn pace(&self, bytes: usize) {
-        let config = &self.catalog.context().config;
-        let (buffered, full) = (self.catalog.buffered_bytes(), config.blob_buffer_bytes_max());
-        let urgency = ramp(buffered as u64, (full as u64 / 2, full as u64));
-        let urgency = if self.catalog.is_closed() { 1.0 } else { urgency };
-        config.scheduler.set_urgency(Class::Blobs, urgency);
-        config.scheduler.take(Class::Blobs, bytes);
+        let scheduler = &self.catalog.context().config.scheduler;
+        scheduler.set_urgency(Class::Blobs, self.urgency());
+        scheduler.take(Class::Blobs, bytes);
+    }
+
+    fn writer<'a>(&'a self, number: u64, pace: Pace<'a>) -> Result<BlobWriter<'a>, StoreError> {
+        let disk = &**self.catalog.context().disk();
+        let mut writer = BlobWriter::create(disk, self.catalog.path(), number, pace)?;
+        if self.urgency() < 1.0 {
+            writer.await_each_piece();
+        }
+        Ok(writer)
     }
 
     fn flush_while(&self, next: impl Fn(Index) -> Option<Flush>) -> Result<(), StoreError> {
@@ -129,7 +141,7 @@ impl BlobFlusher {
         };
 
         let pace = |bytes| self.pace(bytes);
-        let mut writer = BlobWriter::create(disk, self.catalog.path(), number, &pace)?;
+        let mut writer = self.writer(number, &pace)?;
         shared.slots.into_iter().try_for_each(|slot| writer.add_slot(slot))?;
         writer.finish(entries, Some(shared.sum)).map(Some)
     }
@@ -143,8 +155,7 @@ impl BlobFlusher {
         let mut entries = blobs.chunk_by(|one, next| one.id.index == next.id.index).peekable();
         while let Some(first) = entries.peek().map(|entry| entry[0].id.index) {
             let number = self.catalog.take_number();
-            let mut writer =
-                BlobWriter::create(&**context.disk(), self.catalog.path(), number, &pace)?;
+            let mut writer = self.writer(number, &pace)?;
             let mut last = first;
             while writer.value_bytes() < context.config.blob_file_bytes_max()
                 && let Some(entry) = entries.next()

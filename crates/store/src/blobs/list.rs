@@ -170,7 +170,7 @@ impl BlobList {
     /// keep the new list and lose the name of a file that it needs.
     pub fn save(&self, disk: &dyn Disk, directory: &Path) -> Result<(), StoreError> {
         let next = directory.join(format!("{LIST_FILE}.next"));
-        durable::write(disk, &next, &self.encode())?;
+        durable::write_in_pieces(disk, &next, &self.encode(), durable::WRITE_PIECE_BYTES)?;
         durable::sync_dir(disk, directory)?;
         durable::rename(disk, &next, &directory.join(LIST_FILE))
     }

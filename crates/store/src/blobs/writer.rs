@@ -13,9 +13,8 @@ use tidemark_mutant::mutant;
 use super::list::{BlobRecord, FileSum, SLOTS, VALUES, file_name};
 use crate::error::{At, StoreError};
 use crate::files::checksum::digest;
+use crate::files::durable::WRITE_PIECE_BYTES as PIECE_BYTES;
 use crate::slot::{SLOT_BYTES, Slot};
-
-const PIECE_BYTES: usize = 128 << 10;
 
 /// Is told the size of each piece that has been read or written, and waits for the next one's turn.
 pub(super) type Pace<'a> = &'a dyn Fn(usize);
@@ -61,6 +60,12 @@ impl<'a> BlobWriter<'a> {
         self.is_uncached = true;
     }
 
+    /// Has each piece reach the disk before the next is written. A disk that is slower than the pace would
+    /// otherwise queue many of them.
+    pub fn await_each_piece(&mut self) {
+        self.slots.awaits_pieces = true;
+    }
+
     pub fn value_bytes(&self) -> u64 {
         self.value_bytes
     }
@@ -91,6 +96,7 @@ impl<'a> BlobWriter<'a> {
         } else {
             let path = self.slots.path.with_extension(VALUES);
             let mut values = Output::create(self.disk, path, self.slots.pace)?;
+            values.awaits_pieces = self.slots.awaits_pieces;
             if self.is_uncached {
                 values.direct = self.disk.open(&values.path, OpenMode::WriteDirect).ok();
             }
@@ -134,6 +140,7 @@ struct Output<'a> {
     file: Arc<dyn File>,
     /// The same file, if whole pieces are to bypass the page cache.
     direct: Option<Arc<dyn File>>,
+    awaits_pieces: bool,
     /// The next piece, and how much of it has been filled.
     piece: AlignedBuf,
     filled: usize,
@@ -153,7 +160,17 @@ impl<'a> Output<'a> {
         }
         let file = disk.open(&path, OpenMode::Create).at(&path)?;
         let piece = AlignedBuf::zeroed(PIECE_BYTES);
-        Ok(Self { path, file, direct: None, piece, filled: 0, written: 0, digest: digest(), pace })
+        Ok(Self {
+            path,
+            file,
+            direct: None,
+            awaits_pieces: false,
+            piece,
+            filled: 0,
+            written: 0,
+            digest: digest(),
+            pace,
+        })
     }
 
     fn append(&mut self, mut bytes: &[u8]) -> Result<(), StoreError> {
@@ -166,6 +183,9 @@ impl<'a> Output<'a> {
                 let offset = self.written;
                 self.write()?;
                 self.file.start_writeback(offset);
+                if self.awaits_pieces {
+                    self.file.await_writeback().at(&self.path)?;
+                }
                 (self.pace)(PIECE_BYTES);
             }
         }

@@ -9,6 +9,9 @@ use tidemark_disk::{Disk, File, OpenMode};
 
 use crate::error::{At, StoreError};
 
+/// Background work has no more than this on its way to the disk, so that an fsync of the log never waits behind much.
+pub(crate) const WRITE_PIECE_BYTES: usize = 128 << 10;
+
 /// The paths of everything in `directory`.
 pub(crate) fn list(disk: &dyn Disk, directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
     Ok(disk.list(directory).at(directory)?.into_iter().map(|name| directory.join(name)).collect())
@@ -44,11 +47,31 @@ pub(crate) fn rename(disk: &dyn Disk, from: &Path, to: &Path) -> Result<(), Stor
 /// Creates or overwrites a file, and syncs it. Its name is durable once its directory is synced.
 #[track_caller]
 pub(crate) fn write(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> Result<(), StoreError> {
+    write_in_pieces(disk, path, bytes, usize::MAX)
+}
+
+/// The same, with one piece on its way to the disk at a time.
+#[track_caller]
+pub(crate) fn write_in_pieces(
+    disk: &dyn Disk,
+    path: &Path,
+    mut bytes: &[u8],
+    piece_bytes: usize,
+) -> Result<(), StoreError> {
     let file = disk.open(path, OpenMode::Create).at(path)?;
     if file.stat().at(path)?.len > 0 {
         file.set_len(0).at(path)?;
     }
-    file.write_at(0, bytes).at(path)?;
+    let mut offset = 0;
+    while bytes.len() > piece_bytes {
+        let piece;
+        (piece, bytes) = bytes.split_at(piece_bytes);
+        file.write_at(offset, piece).at(path)?;
+        file.start_writeback(offset);
+        file.await_writeback().at(path)?;
+        offset += piece_bytes as u64;
+    }
+    file.write_at(offset, bytes).at(path)?;
     file.sync_all().at(path)
 }
 
@@ -75,4 +98,15 @@ pub(crate) fn read_exact(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io:
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
     Ok(())
+}
+
+#[test]
+fn a_file_that_is_written_in_pieces_replaces_a_longer_one_exactly() {
+    let (disk, directory) = (tidemark_disk::RealDisk, tempfile::tempdir().unwrap());
+    let path = directory.path().join("file");
+    for len in [12_289, 12_288, 4097, 4096, 1, 0] {
+        let bytes: Vec<_> = (0..len).map(|at: u32| (at % 251) as u8).collect();
+        write_in_pieces(&disk, &path, &bytes, 4096).unwrap();
+        assert_eq!(disk.read(&path).unwrap(), bytes);
+    }
 }

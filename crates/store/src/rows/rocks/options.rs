@@ -160,6 +160,8 @@ fn set_background_work(
     options.set_strict_bytes_per_sync(true);
     // RocksDB syncs no finer than it writes, and writes 1 MiB at a time unless told otherwise.
     options.set_writable_file_max_buffer_size(WRITE_PIECE_BYTES);
+    // Many volumes share one bandwidth between reads and writes, and a compaction would read 2 MiB at a time.
+    options.set_compaction_readahead_size(256 * KIB);
     Ok(())
 }
 

@@ -17,6 +17,9 @@ struct TidemarkReadHooks {
   bool (*read_cached)(int fd, uint64_t offset, char* buffer, size_t len);
 };
 
+// See write_hook.cc.
+void TidemarkWriteInPieces(std::unique_ptr<rocksdb::FSWritableFile>* file, const rocksdb::FileOptions& options);
+
 namespace {
 
 using namespace rocksdb;
@@ -58,6 +61,13 @@ class Files final : public FileSystemWrapper {
     if (!hooks_.may_wait()) return Miss();
     IOStatus status = target()->NewRandomAccessFile(name, options, file, debug);
     if (status.ok()) *file = std::make_unique<File>(std::move(*file), hooks_);
+    return status;
+  }
+
+  IOStatus NewWritableFile(const std::string& name, const FileOptions& options, std::unique_ptr<FSWritableFile>* file,
+                           IODebugContext* debug) override {
+    IOStatus status = target()->NewWritableFile(name, options, file, debug);
+    if (status.ok()) TidemarkWriteInPieces(file, options);
     return status;
   }
 

@@ -1,7 +1,9 @@
 // A rate limiter for RocksDB that decides nothing itself. It calls the hook of write_hook.rs.
+// Also a file that sends each piece to the disk as soon as it is written.
 
 #include <memory>
 
+#include "rocksdb/file_system.h"
 #include "rocksdb/options.h"
 #include "rocksdb/rate_limiter.h"
 
@@ -15,7 +17,7 @@ struct TidemarkHook {
 
 namespace {
 
-using rocksdb::Env;
+using namespace rocksdb;
 
 class Limiter final : public rocksdb::RateLimiter {
  public:
@@ -37,7 +39,39 @@ class Limiter final : public rocksdb::RateLimiter {
   const TidemarkHook hook_;
 };
 
+// RocksDB's own range syncs stay 1 MiB behind the end of a file, so its last sync would send all of that at once.
+class FileInPieces final : public FSWritableFileOwnerWrapper {
+ public:
+  FileInPieces(std::unique_ptr<FSWritableFile> file, uint64_t piece_bytes)
+      : FSWritableFileOwnerWrapper(std::move(file)), piece_bytes_(piece_bytes) {}
+
+  IOStatus Append(const Slice& bytes, const IOOptions& options, IODebugContext* debug) override {
+    IOStatus status = target()->Append(bytes, options, debug);
+    if (!status.ok()) return status;
+    written_ += bytes.size();
+    const uint64_t from = sent_, to = written_ / piece_bytes_ * piece_bytes_;
+    sent_ = to;
+    return to > from ? target()->RangeSync(from, to - from, options, debug) : status;
+  }
+
+  IOStatus Append(const Slice& bytes, const IOOptions& options, const DataVerificationInfo&,
+                  IODebugContext* debug) override {
+    return Append(bytes, options, debug);
+  }
+
+  IOStatus RangeSync(uint64_t, uint64_t, const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
+
+ private:
+  const uint64_t piece_bytes_;
+  uint64_t written_ = 0, sent_ = 0;
+};
+
 }  // namespace
+
+// The file system of unwaiting.cc calls this for each new file.
+void TidemarkWriteInPieces(std::unique_ptr<rocksdb::FSWritableFile>* file, const rocksdb::FileOptions& options) {
+  if (options.bytes_per_sync > 0) *file = std::make_unique<FileInPieces>(std::move(*file), options.bytes_per_sync);
+}
 
 // The C API's `rocksdb_options_t` is a struct whose only member is an `Options`.
 extern "C" void tidemark_set_write_hook(rocksdb::Options* options, TidemarkHook hook) {
