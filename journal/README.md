@@ -204,6 +204,8 @@ the next number.
 | 411 | [The archive: runs of entries under a chain of manifests](decisions/411-the-archives-design.md) | A design, not yet built. |
 | 290 | [A guest writes only to win](decisions/290-a-guest-writes-only-to-win.md) | Undone: elections published values that their candidates had replaced. |
 | 295 | [A watcher searches the sweep](decisions/295-a-watcher-searches-the-sweep.md) | The log shows whether a large lease had any of a watcher's keys. |
+| 470 | [A backup's objects lie behind the disk's interface](decisions/470-objects-lie-behind-the-disk.md) | A base leaves the machine as it is fetched, and every restore is a fetch. |
+| 471 | [What the builders of a state share, and what they do not](decisions/471-what-the-builders-of-states-share.md) | Three builders remain. Uniting their parts fixed bugs, but saved no lines. |
 | 400 | [The steps of `make test` run side by side](decisions/400-the-steps-of-make-test.md) | One queue of tests, a test for each mutant, and a share of the CPU for each cluster. |
 | 490 | [Many groups share one stream, and their votes have a second log](decisions/490-many-groups-on-one-log.md) | Summaries in turn replace checkpoints, and a loss gives each group a mark. |
 | 491 | [A lease that has lapsed stops the log](decisions/491-a-lapsed-lease-stops-the-log.md) | A frozen original stops when it wakes. |

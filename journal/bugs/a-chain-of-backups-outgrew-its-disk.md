@@ -7,7 +7,7 @@
 **Cause** A backup linked every file of its base that had one live value, and no collector runs in a backup. A restore copied every file whole.
 
 **Fix** A backup writes a base's file again, from the base's own bytes, once over half of it is garbage. A restore fetches a backup by value, as from a member, if garbage adds over a sixteenth to its values. That also serves the backups that have already grown.
-Other backups are still copied file by file, because those of early formats cannot give single values.
+Other backups were still copied file by file, until [every restore became a fetch](../decisions/470-objects-lie-behind-the-disk.md).
 
 **Cost** A based backup now writes some values that it used to link. A restore by value does not read the garbage, and so does not notice damage there.
 
