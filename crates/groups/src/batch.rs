@@ -1,7 +1,6 @@
 //! Operations on any groups, which take effect together.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use tidemark_log::{Entry, Error, Index, Meta, Position, Result, Terms};
 
 use crate::GroupId;
@@ -92,7 +91,7 @@ impl Batch {
         }
         let nothing = (Terms::default(), Meta::default());
         // The groups that earlier changes have touched. `None` is one that they have removed.
-        let mut drafts = HashMap::<GroupId, Option<(Terms, &Meta)>>::new();
+        let mut drafts = HashMap::<GroupId, Option<(Terms, &Meta)>>::default();
         for (number, (id, change)) in self.changes.iter().enumerate() {
             let refusal = |problem| Err(Error::Group { id: *id, problem });
             let group = match (drafts.get(id), states.get(id)) {
@@ -108,7 +107,7 @@ impl Batch {
                 }
                 (None, state) => state.map(|it| (&it.terms, &it.header.meta)),
             };
-            let (terms, mut meta) = match (group, change) {
+            let (terms, meta) = match (group, change) {
                 (None, Change::Create(_)) => (&nothing.0, &nothing.1),
                 (Some(_), Change::Create(_)) => return refusal("exists already"),
                 (None, _) => return refusal("does not exist"),
@@ -118,18 +117,20 @@ impl Batch {
             if number + 1 == self.changes.len() {
                 break;
             }
-            let mut terms = terms.clone();
+            let copy = (!drafts.get(id).is_some_and(Option::is_some)).then(|| terms.clone());
+            let draft = drafts.entry(*id).or_default();
+            let (terms, meta) = draft.get_or_insert_with(|| (copy.unwrap_or_default(), meta));
             match change {
                 &Change::Append { first, count, .. } => {
                     terms.push(Position { index: first.index + (count - 1).into(), ..first });
                 }
                 Change::TruncateSuffix(from) => terms.truncate_suffix(*from),
                 Change::TruncatePrefix(through) => terms.truncate_prefix(*through),
-                Change::Reset(base) => terms = Terms::new(*base),
-                Change::Save(new) | Change::Open(new) | Change::Create(new) => meta = new,
-                Change::Commit(_) | Change::Remove | Change::Summary(_) => {}
+                Change::Reset(base) => *terms = Terms::new(*base),
+                Change::Save(new) | Change::Open(new) | Change::Create(new) => *meta = new,
+                Change::Remove => *draft = None,
+                Change::Commit(_) | Change::Summary(_) => {}
             }
-            drafts.insert(*id, (*change != Change::Remove).then_some((terms, meta)));
         }
         Ok(())
     }

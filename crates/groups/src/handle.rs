@@ -13,7 +13,7 @@ use crate::change::Change;
 use crate::group::GroupState;
 use crate::open::{Findings, Opened};
 use crate::read::Source;
-use crate::state::{Shared, State, User};
+use crate::state::{Shared, State, User, Wake};
 use crate::upkeep::Unreadable;
 use crate::{Batch, Config, Found, GroupId, Holder, Wait};
 
@@ -239,16 +239,19 @@ impl FoundGroup {
     /// `wake` is called when more of this group has become durable, and when the log stalls or fails. It may run on any
     /// thread, also in a call that submits, and must not block.
     pub fn accept(self, meta: Meta, wake: impl Fn() + Send + Sync + 'static) -> Result<Group> {
-        let group = self.group;
-        let change = if self.fresh { Change::Create(meta) } else { Change::Open(meta) };
-        group.change(change)?;
-        group.user(|user, _| user.wake = Some(Arc::new(wake)));
-        Ok(group)
+        self.take(meta, Some(Arc::new(wake)))
     }
 
     /// As [`accept`](Self::accept), for a host that waits for its tickets.
     pub fn open(self, meta: Meta) -> Result<Group> {
-        self.accept(meta, || {})
+        self.take(meta, None)
+    }
+
+    fn take(self, meta: Meta, wake: Option<Wake>) -> Result<Group> {
+        let group = self.group;
+        group.change(if self.fresh { Change::Create(meta) } else { Change::Open(meta) })?;
+        group.user(|user, _| (user.is_open, user.wake) = (true, wake));
+        Ok(group)
     }
 }
 
@@ -293,7 +296,7 @@ impl Group {
     }
 
     fn submit(&self, fill: impl FnOnce(&mut Batch, GroupId) -> &mut Batch) -> Result<Ticket> {
-        let mut batch = Batch::default();
+        let mut batch = Batch { changes: Vec::with_capacity(1), ..Batch::default() };
         fill(&mut batch, self.id);
         self.shared.submit(batch)
     }
@@ -467,7 +470,7 @@ fn on_both(
     copy_ticket: Ticket,
     callback: impl FnOnce(Result<()>) + Send + 'static,
 ) {
-    if shared.votes.durable_ticket().is_ok_and(|copied| copied >= copy_ticket) {
+    if shared.copied_ticket().is_ok_and(|copied| copied >= copy_ticket) {
         return shared.stream.on_durable(ticket, callback);
     }
     let votes = shared.votes.clone();

@@ -7,7 +7,7 @@
 //! | Stream | The session | The id, whether a loss has yet to be made good, and the last sessions that found a copy |
 //! | Votes | The session | Whether it has every header |
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::config::{STREAM_DIR, VOTES_DIR};
 use crate::group::{Stamp, UNBOUNDED, possibly_lost};
 use crate::replay::Replay;
 use crate::state::{Shared, State};
-use crate::stream::Stream;
+use crate::stream::{Progress, Stream};
 use crate::votes::{self, Votes};
 
 const STREAM_MAGIC: &[u8] = b"TDMKgrp1";
@@ -161,9 +161,10 @@ impl Found {
             Some(_) => findings.rolled_back_in = session,
             None => {}
         }
-        let (written, listener) = (Arc::new(AtomicU64::new(0)), Arc::new(OnceLock::new()));
+        let [progress, votes_progress] = <[Arc<Progress>; 2]>::default();
+        let listener = Arc::new(OnceLock::new());
         let stream_log =
-            stream.accept(findings.encode(session), listen(&listener, written.clone()))?;
+            stream.accept(findings.encode(session), listen(&listener, progress.clone()))?;
         let votes = if let Some(votes) = votes {
             votes
         } else {
@@ -172,12 +173,12 @@ impl Found {
         };
         let (has_headers, is_old) = (has_every_header(&votes), votes.copied.is_some());
         let has_headers = has_headers && (findings.pending_loss.is_some() || !is_old);
-        let votes_log =
-            votes.accept(votes_meta(session, has_headers), listen(&listener, Arc::default()))?;
+        let votes_log = votes
+            .accept(votes_meta(session, has_headers), listen(&listener, votes_progress.clone()))?;
 
         let reader = stream_log.reader().bulk();
         let Replay { mut states, has_gap, bytes, orphans, .. } = Replay::of(&stream_log.reader())?;
-        let mut stream = Stream::new(stream_log.handle(), session, config.cache_bytes, written);
+        let mut stream = Stream::new(stream_log.handle(), session, config.cache_bytes, progress);
         stream.bytes = bytes;
         let base = reader.terms().base().index;
         let lacks_entries = states.values().any(|state| state.first_missing(base).is_some());
@@ -206,6 +207,7 @@ impl Found {
             config,
             stream: stream_log.handle(),
             votes: votes_log.handle(),
+            votes_progress,
             reader,
             state: Mutex::new(state),
             upkeep_is_due: Condvar::new(),
@@ -261,12 +263,14 @@ fn votes_meta(session: u64, is_complete: bool) -> Meta {
 
 fn listen(
     shared: &Arc<OnceLock<Weak<Shared>>>,
-    written: Arc<AtomicU64>,
+    progress: Arc<Progress>,
 ) -> impl FnMut(Notice) + use<> {
     let shared = shared.clone();
     move |notice| match notice {
-        Notice::Written { ticket } => written.store(ticket.0, Ordering::Release),
+        Notice::Written { ticket } => progress.written.store(ticket.0, Ordering::Release),
+        Notice::Durable { ticket } => progress.durable.store(ticket.0, Ordering::Release),
         Notice::Stalled { .. } | Notice::Failed(_) => {
+            progress.has_failed.fetch_or(matches!(notice, Notice::Failed(_)), Ordering::Release);
             shared.get().and_then(Weak::upgrade).inspect(|shared| shared.wake_all());
         }
         _ => {}

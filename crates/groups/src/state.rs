@@ -3,18 +3,20 @@
 //! Submitting also writes the groups' *summaries*, a few at a time and in *rounds*. Once a round is complete, a replay can
 //! begin at its start. So no rate of appends outruns them, and nothing ever pauses for a checkpoint.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_log::{Entry, Error, Handle, Position, Reader, Result, Ticket};
 
 use crate::batch::Batch;
 use crate::change::{Change, States};
 use crate::places::Seq;
-use crate::stream::{self, Stream};
+use crate::stream::{self, Progress, Stream};
 use crate::votes::Votes;
 use crate::wait::Wait;
 use crate::{Config, GroupId};
@@ -30,6 +32,7 @@ pub(crate) struct Shared {
     pub config: Config,
     pub stream: Handle,
     pub votes: Handle,
+    pub votes_progress: Arc<Progress>,
     pub reader: Reader,
     pub state: Mutex<State>,
     /// Wakes the upkeep's thread.
@@ -39,7 +42,7 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub groups: States,
     /// The groups that the host is examining, or has open.
-    pub users: BTreeMap<GroupId, User>,
+    pub users: HashMap<GroupId, User>,
     pub stream: Stream,
     pub votes: Votes,
     pub rounds: Rounds,
@@ -54,6 +57,8 @@ pub(crate) struct State {
 /// What a group has only while it is open.
 #[derive(Default)]
 pub(crate) struct User {
+    /// Whether the host has accepted what it found.
+    pub is_open: bool,
     pub wake: Option<Wake>,
     /// Its operations that wait for the vote log, each with its ticket there.
     pub copies: VecDeque<(Ticket, Ticket)>,
@@ -87,19 +92,21 @@ impl Rounds {
 impl Shared {
     /// Queues a batch, or refuses it and changes nothing.
     pub fn submit(&self, mut batch: Batch) -> Result<Ticket> {
-        let is_full = !batch.entries.is_empty() && self.is_backlogged();
-        self.votes.durable_ticket()?;
+        let copied_ticket = self.copied_ticket()?;
         let mut guard = self.state.lock();
         let state = &mut *guard;
+        // All that is queued is in memory, and asking the log would disturb its writer.
+        let is_full =
+            state.stream.recent_bytes >= self.config.log.queue_bytes_max && self.is_backlogged();
         batch.check(&state.groups, state.stream.session)?;
         for (id, change) in &batch.changes {
-            let user = state.users.get(id);
+            let user = || state.users.get(id);
             match change {
-                Change::Append { .. } if is_full && !user.is_some_and(|user| user.has_room) => {
+                Change::Append { .. } if is_full && !user().is_some_and(|user| user.has_room) => {
                     return Err(Error::Busy { queued_bytes: self.stream.queued_bytes() });
                 }
                 // Whoever has the old group open would write to the new one.
-                Change::Create(_) if user.is_some_and(|user| user.wake.is_some()) => {
+                Change::Create(_) if user().is_some_and(|user| user.is_open) => {
                     return Err(Error::Group { id: *id, problem: "is still open" });
                 }
                 _ => {}
@@ -123,13 +130,15 @@ impl Shared {
             let commit = user.commit.take().filter(|_| state.groups.contains_key(&id));
             commits.extend(commit.map(|commit| (id, Change::Commit(commit))));
         }
-        batch.changes.splice(..0, commits);
+        if !commits.is_empty() {
+            batch.changes.splice(..0, commits);
+        }
 
         let mut control = state.stream.begin_control(batch.entries.len());
         batch.changes.iter().for_each(|(id, change)| change.encode(*id, &mut control));
         let mut next = state.stream.next;
-        let records = batch.entries.into_iter().map(stream::to_record).collect();
-        let stamp = state.stream.append(records, control)?;
+        batch.entries.iter_mut().for_each(stream::make_record);
+        let stamp = state.stream.append(batch.entries, control)?;
         for (id, change) in batch.changes {
             change.apply(id, &mut state.groups, stamp, &mut next);
         }
@@ -137,11 +146,10 @@ impl Shared {
         let ticket = state.stream.ticket;
         if !copied.is_empty() {
             state.votes.copy(copied.iter().copied(), &state.groups)?;
-            let durable = self.votes.durable_ticket()?;
             for id in &copied {
                 state.trimmed.remove(id);
                 let Some(user) = state.users.get_mut(id) else { continue };
-                user.copies.drain(..user.copies.partition_point(|copy| copy.1 <= durable));
+                user.copies.drain(..user.copies.partition_point(|copy| copy.1 <= copied_ticket));
                 user.copies.push_back((ticket, state.votes.ticket));
             }
         }
@@ -160,6 +168,14 @@ impl Shared {
             self.stream.on_durable(ticket, move |_| wake());
         }
         Ok(ticket)
+    }
+
+    /// How far the vote log is durable. It fails if that has stopped.
+    pub fn copied_ticket(&self) -> Result<Ticket> {
+        if self.votes_progress.has_failed.load(Ordering::Acquire) {
+            return self.votes.durable_ticket();
+        }
+        Ok(Ticket(self.votes_progress.durable.load(Ordering::Acquire)))
     }
 
     pub fn is_backlogged(&self) -> bool {
@@ -189,7 +205,7 @@ impl State {
         let (due_at, earlier_start) = (config.replay_bytes, stream.replay_from);
         Self {
             groups,
-            users: BTreeMap::new(),
+            users: HashMap::default(),
             stream,
             votes,
             rounds: Rounds { due_at, earlier_start, ..Rounds::default() },

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use tidemark_log::{Bytes, Entry, Handle, Index, Meta, Result, Term, Ticket};
 
@@ -20,12 +20,12 @@ pub(crate) const CONTROL: u8 = 255;
 /// The kind of an entry whose own kind is this or the next. Its own comes before its payload.
 const ESCAPED: u8 = 254;
 
-/// An entry as a record, which has yet to get its number.
-pub(crate) fn to_record(entry: Entry) -> Entry {
-    if entry.kind < ESCAPED {
-        return entry;
+/// Turns an entry into a record, which has yet to get its number.
+pub(crate) fn make_record(entry: &mut Entry) {
+    if entry.kind >= ESCAPED {
+        entry.payload = [&[entry.kind], &entry.payload[..]].concat().into();
+        entry.kind = ESCAPED;
     }
-    Entry { kind: ESCAPED, payload: [&[entry.kind], &entry.payload[..]].concat().into(), ..entry }
 }
 
 /// The kind and the payload of the entry in a record.
@@ -34,6 +34,14 @@ pub(crate) fn from_record(mut record: Entry) -> (u8, Bytes) {
         Some(&kind) if record.kind == ESCAPED => (kind, record.payload.split_off(1)),
         _ => (record.kind, record.payload),
     }
+}
+
+/// What a log's notices have said, for those who must not take its locks.
+#[derive(Debug, Default)]
+pub(crate) struct Progress {
+    pub written: AtomicU64,
+    pub durable: AtomicU64,
+    pub has_failed: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -50,14 +58,13 @@ pub(crate) struct Stream {
     pub bytes: u64,
     /// The last records, each with its ticket. They include all that are not yet written.
     recent: VecDeque<(Ticket, u8, Bytes)>,
-    recent_bytes: u64,
+    pub recent_bytes: u64,
     cache_bytes: u64,
-    written: Arc<AtomicU64>,
+    progress: Arc<Progress>,
 }
 
 impl Stream {
-    /// `written` is kept at the highest ticket that the log has written.
-    pub fn new(log: Handle, session: u64, cache_bytes: u64, written: Arc<AtomicU64>) -> Self {
+    pub fn new(log: Handle, session: u64, cache_bytes: u64, progress: Arc<Progress>) -> Self {
         let last = log.reader().terms().last();
         Self {
             log,
@@ -69,7 +76,7 @@ impl Stream {
             recent: VecDeque::new(),
             recent_bytes: 0,
             cache_bytes,
-            written,
+            progress,
         }
     }
 
@@ -83,6 +90,7 @@ impl Stream {
 
     /// Appends a batch, and returns the stamp of its control record.
     pub fn append(&mut self, mut records: Vec<Entry>, control: Vec<u8>) -> Result<Stamp> {
+        records.reserve_exact(1);
         records.push(Entry { kind: CONTROL, payload: control.into(), ..Entry::default() });
         let ticket = Ticket(self.ticket.0 + 1);
         for record in &mut records {
@@ -95,7 +103,7 @@ impl Stream {
         }
         self.ticket = self.log.append(records)?;
         assert_eq!(self.ticket, ticket, "nothing else submits to the stream");
-        let written = Ticket(self.written.load(Ordering::Acquire));
+        let written = Ticket(self.progress.written.load(Ordering::Acquire));
         while self.recent_bytes > self.cache_bytes
             && self.recent.front().is_some_and(|record| record.0 <= written)
             && let Some((_, _, payload)) = self.recent.pop_front()

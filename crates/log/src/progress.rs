@@ -1,6 +1,6 @@
 //! Tracks which tickets are written and durable, and wakes those who wait for them.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use crate::mutex::Mutex;
 use crate::{Error, Notice, Result, Ticket};
@@ -25,7 +25,8 @@ pub(crate) struct Progress(Mutex<State>);
 struct State {
     /// For each [`Stage`], the highest ticket that has reached it.
     reached: [Ticket; 2],
-    waiters: [BTreeMap<WaiterKey, Callback>; 2],
+    /// In the order of their keys. Nearly all arrive in that order.
+    waiters: [VecDeque<(WaiterKey, Callback)>; 2],
     arrivals: u64,
     stalled: bool,
     /// Why no further ticket will be reached.
@@ -76,12 +77,20 @@ impl Progress {
         }
         state.arrivals += 1;
         let key = (ticket, state.arrivals);
-        state.waiters[stage as usize].insert(key, callback);
+        let waiters = &mut state.waiters[stage as usize];
+        if waiters.back().is_none_or(|last| last.0 < key) {
+            waiters.push_back((key, callback));
+        } else {
+            waiters.insert(waiters.partition_point(|it| it.0 < key), (key, callback));
+        }
         Some(key)
     }
 
     pub fn cancel(&self, stage: Stage, key: WaiterKey) {
-        let callback = self.0.lock().waiters[stage as usize].remove(&key);
+        let mut state = self.0.lock();
+        let waiters = &mut state.waiters[stage as usize];
+        let callback = waiters.binary_search_by_key(&key, |it| it.0).map(|at| waiters.remove(at));
+        drop(state);
         // It may own anything, so it is dropped outside the lock.
         drop(callback);
     }
@@ -109,7 +118,7 @@ impl Progress {
         state.end.get_or_insert_with(|| error.clone());
         let waiters = std::mem::take(&mut state.waiters);
         drop(state);
-        for callback in waiters.into_iter().flat_map(BTreeMap::into_values) {
+        for (_, callback) in waiters.into_iter().flatten() {
             callback(Err(error.clone()));
         }
     }
@@ -119,10 +128,9 @@ impl Progress {
         state.reached[stage as usize] = ticket;
         state.stalled &= stage != Stage::Durable;
         let waiters = &mut state.waiters[stage as usize];
-        let later = waiters.split_off(&(ticket, u64::MAX));
-        let due = std::mem::replace(waiters, later);
+        let due: Vec<_> = waiters.drain(..waiters.partition_point(|it| it.0.0 <= ticket)).collect();
         drop(state);
-        for callback in due.into_values() {
+        for (_, callback) in due {
             callback(Ok(()));
         }
     }
