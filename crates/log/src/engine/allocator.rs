@@ -528,7 +528,7 @@ fn take_spent(disk: &dyn Disk, config: &Config, number: u64) -> Result<()> {
 }
 
 /// Whether a file of `file_len` bytes has enough unused space behind `segment` to be worth shortening.
-fn is_oversized(config: &Config, segment: &Segment, file_len: u64) -> bool {
+pub(crate) fn is_oversized(config: &Config, segment: &Segment, file_len: u64) -> bool {
     file_len > segment.end.next_multiple_of(BLOCK) + config.segment_size / 8
 }
 

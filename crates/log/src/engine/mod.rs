@@ -21,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 
 use tidemark_disk::Disk;
 
-pub(crate) use allocator::{NextStep, SegmentAllocator, shorten};
+pub(crate) use allocator::{NextStep, SegmentAllocator, is_oversized, shorten};
 pub(crate) use syncer::Syncer;
 pub(crate) use writer::Writer;
 

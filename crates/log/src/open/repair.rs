@@ -28,12 +28,13 @@ use crate::cuts::Cuts;
 use crate::engine::{self, Engine, Listener, SegmentAllocator, Writer};
 use crate::error::{Context, unless_shortage};
 use crate::format::head;
+use crate::format::list::{List, Segment};
 use crate::format::meta::MetaRecord;
 use crate::layout::is_shared;
 use crate::mark_copy::MarkCopy;
 use crate::op::Ballot;
 use crate::runtime::{RuntimeCopy, RuntimeFile, supersede_copies};
-use crate::{Meta, Result, layout};
+use crate::{Config, Meta, Result, layout};
 
 impl RepairPlan {
     pub fn repair(self, meta: Meta, listener: Listener) -> Result<(Engine, Writer, Box<dyn Lock>)> {
@@ -129,11 +130,7 @@ impl RepairPlan {
             survey.list_files.save(&survey.list.encode())?;
         }
         write_indexes(&*disk, dir, &survey)?;
-        if let Some(last) = survey.list.sealed.last()
-            && survey.list.kept_in_place().all(|number| number != last.id.number)
-        {
-            engine::shorten(&*disk, &config, last, u64::MAX)?;
-        }
+        give_back_unused_space(&*disk, &config, &survey.list)?;
 
         let allocator =
             allocator(&*disk, dir, survey.list_files, cuts, survey.list.numbers().collect())?;
@@ -143,6 +140,21 @@ impl RepairPlan {
             Engine::new(disk, config, contents, allocator, (runtime, lease), mark_copy, listener);
         Ok((engine, Writer::new(meta_files, record), lock))
     }
+}
+
+/// Shortens the last segment, and those that the last process sealed early and had no time to shorten.
+fn give_back_unused_space(disk: &dyn Disk, config: &Config, list: &List) -> Result<()> {
+    let Some((last, earlier)) = list.sealed.split_last() else { return Ok(()) };
+    let may_change = |it: &&Segment| list.kept_in_place().all(|number| number != it.id.number);
+    let ended_early = |it: &&Segment| engine::is_oversized(config, it, config.file_len());
+    for segment in earlier.iter().filter(ended_early).filter(may_change) {
+        // An open does not depend on an old segment.
+        _ = engine::shorten(disk, config, segment, u64::MAX);
+    }
+    if may_change(&last) {
+        engine::shorten(disk, config, last, u64::MAX)?;
+    }
+    Ok(())
 }
 
 /// Writes the indexes of the segments that were scanned.
