@@ -356,8 +356,10 @@ impl GroupHandle {
     /// The part of that range that the group has: its first entry, and then about as many as fit into `bytes_max`, but no
     /// more. It stops before damage, and fails with [`Error::Damaged`] if that has hit the first.
     pub fn entries(&self, from: Index, through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
-        let entries = self.shared.entries(self.id, (from, through), bytes_max, Source::Anywhere)?;
-        Ok(entries.expect("every record is in memory or written"))
+        if let Some(entries) = self.in_memory(from, through, bytes_max) {
+            return Ok(entries);
+        }
+        self.shared.old_entries(self.id, (from, through), bytes_max)
     }
 
     /// As [`entries`](Self::entries), if that needs no file.

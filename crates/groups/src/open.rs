@@ -12,7 +12,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use tidemark_log::{Copied, Disk, Error, Log, Loss, Meta, Notice, Reader, Result, Term, Verdict};
+use tidemark_log::{
+    Copied, Disk, Error, Log, Loss, Meta, Notice, ReadAhead, Reader, Result, Term, Verdict,
+};
 
 use crate::Config;
 use crate::change::States;
@@ -209,6 +211,7 @@ impl Found {
             votes: votes_log.handle(),
             votes_progress,
             reader,
+            ahead: ReadAhead::default(),
             state: Mutex::new(state),
             upkeep_is_due: Condvar::new(),
         });

@@ -24,6 +24,34 @@ pub(crate) enum Source {
 }
 
 impl Shared {
+    /// As [`entries`](Self::entries) from anywhere, and it reads ahead.
+    pub fn old_entries(
+        self: &Arc<Self>,
+        id: GroupId,
+        (from, through): (Index, Index),
+        bytes_max: usize,
+    ) -> Result<Vec<Entry>> {
+        let shared = self.clone();
+        let read = move |from, through, bytes_max| {
+            let entries = shared.entries(id, (from, through), bytes_max, Source::Anywhere)?;
+            Ok(entries.expect("every record is in memory or written"))
+        };
+        // The group's last cut, and its extent.
+        let look = || {
+            let state = self.state.lock();
+            let group = state.groups.get(&id)?;
+            Some((group.header.last_cut()?, group.terms.base().index, group.terms.last().index))
+        };
+        if let Some((cut, _, last)) = look().filter(|&(_, base, _)| base < from) {
+            let entries =
+                self.ahead.entries(((id, cut.seq.0), last), (from, through), bytes_max, &read);
+            if look().is_some_and(|now| now.0 == cut) {
+                return entries;
+            }
+        }
+        read(from, through, bytes_max)
+    }
+
     /// The part of that range that the group has, or `None` if `source` lacks its first entry.
     pub fn entries(
         &self,

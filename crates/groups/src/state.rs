@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tidemark_log::{Entry, Error, Handle, Position, Reader, Result, Ticket};
+use tidemark_log::{Entry, Error, Handle, Position, ReadAhead, Reader, Result, Ticket};
 
 use crate::batch::Batch;
 use crate::change::{Change, States};
@@ -34,6 +34,7 @@ pub(crate) struct Shared {
     pub votes: Handle,
     pub votes_progress: Arc<Progress>,
     pub reader: Reader,
+    pub ahead: ReadAhead,
     pub state: Mutex<State>,
     /// Wakes the upkeep's thread.
     pub upkeep_is_due: Condvar,

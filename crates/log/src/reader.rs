@@ -18,7 +18,7 @@ use crate::format::list::{Segment, SegmentId};
 use crate::format::{BLOCK, record};
 use crate::mutex::Mutex;
 use crate::scanner::Scanner;
-use crate::{Entry, Error, Index, Result, Term, Terms, layout};
+use crate::{Entry, Error, Index, ReadAhead, Result, Term, Terms, layout};
 
 /// How many segment indexes are cached. Each takes 4 to 8 KiB.
 const INDEXES_CACHED_MAX: usize = 16;
@@ -29,6 +29,7 @@ pub struct Reader {
     pub(crate) source: Arc<Source>,
     /// How many of the newest sealed segments it reads through the page cache.
     cached_segments: usize,
+    ahead: Option<Arc<ReadAhead>>,
 }
 
 #[derive(Debug)]
@@ -88,7 +89,7 @@ impl Reader {
             indexes: Mutex::default(),
             kept_extents: Mutex::default(),
         };
-        Self { source: Arc::new(source), cached_segments: usize::MAX }
+        Self { source: Arc::new(source), cached_segments: usize::MAX, ahead: None }
     }
 
     /// Returns a reader for long scans, such as a follower's catch-up. It reads old segments with
@@ -98,13 +99,22 @@ impl Reader {
         self.caching(self.source.cached_segments_max)
     }
 
+    // Off by default, because it starts threads and reads more than it is asked for, which a host that paces
+    // its own I/O cannot allow. The adapters turn it on. See journal/decisions/492-catch-up-reads.md for the gain.
+    /// Returns a reader that notices when it, or a clone, is asked for entries in order, and then reads the next
+    /// 3 MiB on other threads. Call it last, after [`bulk`](Self::bulk).
+    #[must_use]
+    pub fn reading_ahead(&self) -> Self {
+        Self { ahead: Some(Arc::default()), ..self.clone() }
+    }
+
     /// Whether a [bulk](Self::bulk) reader would read this entry from the disk, and not from the page cache.
     pub fn is_old(&self, index: Index) -> bool {
         is_before_newest(&self.source.catalog.lock(), self.source.cached_segments_max, index)
     }
 
     fn caching(&self, cached_segments: usize) -> Self {
-        Self { source: self.source.clone(), cached_segments }
+        Self { source: self.source.clone(), cached_segments, ahead: None }
     }
 
     /// The extent and terms of what is written.
@@ -131,6 +141,20 @@ impl Reader {
     /// `bytes_max`, at the last written entry, and before damage. If it cannot return the first, it
     /// fails with [`Error::PrefixTruncated`], [`Error::NotThere`] or [`Error::Damaged`].
     pub fn entries(&self, from: Index, through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
+        if let Some(ahead) = &self.ahead {
+            let catalog = self.source.catalog.lock();
+            let (epoch, base, last) = (catalog.epoch, catalog.terms.base(), catalog.terms.last());
+            drop(catalog);
+            if base.index < from && from <= through.min(last.index) {
+                let plain = self.caching(self.cached_segments);
+                let read = move |from, through, bytes_max| plain.entries(from, through, bytes_max);
+                let entries =
+                    ahead.entries(((0, epoch), last.index), (from, through), bytes_max, &read);
+                if self.source.catalog.lock().epoch == epoch {
+                    return entries;
+                }
+            }
+        }
         self.serve(Request::new(from, None, through, bytes_max))
     }
 

@@ -38,8 +38,10 @@ impl MemberLog {
                     Notice::Durable { .. } | Notice::Stalled { .. } | Notice::Failed(_) => wake(),
                     _ => {}
                 })?;
-                let view =
-                    view::Kind::Own(OwnView { recent: recent.clone(), reader: log.reader() });
+                let view = view::Kind::Own(OwnView {
+                    recent: recent.clone(),
+                    reader: log.reader().reading_ahead(),
+                });
                 let handle = handle::Kind::Own(log.handle());
                 Ok(Self { log: Kind::Own(log, recent), view: View(view), handle: Handle(handle) })
             }

@@ -38,7 +38,8 @@
 //! # Limits
 //!
 //! - Only the strict mode.
-//! - Entries older than the last 16 MiB are read on the caller's thread. If one is corrupt,
+//! - Entries older than the last 16 MiB are read on the caller's thread, and
+//!   ahead of a follower that catches up. If one is corrupt,
 //!   [`Node::poll`] returns the log's error, and the member must be replaced.
 //! - A snapshot's data is kept with the vote, so it must be under 1 MiB. For a larger state, let
 //!   it name a file that the host has synced, and send that file before the message.

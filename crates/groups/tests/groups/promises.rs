@@ -394,3 +394,26 @@ fn pause_before_a_group_is_opened_counts_as_part_of_its_stop() {
     drop(log);
     assert_eq!(open(&disk).examine_group(1).unwrap().stopped_for, None);
 }
+
+#[test]
+fn reading_ahead_mixes_up_no_groups_and_gives_nothing_that_was_replaced() {
+    let log = open(&machine(1));
+    let groups = [1, 2].map(|id| group(&log, id));
+    for number in 0..400 {
+        append(&groups[number % 2], 5, 3000);
+    }
+    log.flush().wait().unwrap();
+    for from in (1..=1000).step_by(10) {
+        if from == 601 {
+            groups[0].truncate_suffix(Index(605)).unwrap();
+            append(&groups[0], 396, 2000);
+            log.durable(append(&groups[1], 5, 3000)).wait().unwrap();
+        }
+        for group in &groups {
+            let len = |index| if group.id() == 1 && index >= 605 { 2000 } else { 3000 };
+            let expected: Vec<_> =
+                (from..from + 10).map(|index| entry(group.id(), index, 1, len(index))).collect();
+            assert!(group.entries(Index(from), Index(from + 9), usize::MAX).unwrap() == expected);
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! What segments cost in space and in work.
 
 use tidemark_disk::Fault;
-use tidemark_log::{Index, Mode, Notice, Op, Step};
+use tidemark_log::{Entry, Index, Mode, Notice, Op, Step};
 
 use crate::rig::{Rig, apply, assert_holds, entries, fill};
 
@@ -128,4 +128,56 @@ fn prefix_truncations_take_effect_although_each_is_replaced_before_its_sync() {
         assert_eq!(rig.inspect().terms.base().index > Index(0), index > 601);
         log.step(Step::Sync);
     }
+}
+
+#[test]
+fn segments_that_were_sealed_early_just_before_a_stop_give_their_space_back() {
+    for closes in [true, false] {
+        let mut rig = Rig::new();
+        rig.config.segment_size = 1 << 20;
+        for index in (1..=40).step_by(2) {
+            let mut log = rig.open();
+            log.run_until_idle();
+            fill(&mut log, index..=index + 1);
+            // The process ends before the background work has had a turn.
+            for op in [
+                Op::TruncateSuffix { from: Index(index + 1) },
+                Op::Append(entries(index + 1..=index + 1)),
+            ] {
+                log.submit(op).unwrap();
+                log.step(Step::Write);
+            }
+            if closes { log.close().unwrap() } else { drop(log) }
+        }
+        let mut log = rig.open();
+        log.run_until_idle();
+        let used = rig.disk.used_bytes();
+        assert!(used < 4 << 20 && used < 2 * log.stats().disk_bytes, "{used}");
+        assert_holds(&log.reader(), 1..=40);
+    }
+}
+
+#[test]
+fn reading_ahead_gives_the_same_entries_and_none_that_were_replaced() {
+    let mut rig = Rig::new();
+    rig.config.segment_size = 1 << 20;
+    let mut log = rig.open();
+    apply(&mut log, Op::Append(entries(1..=30_000)));
+    let (plain, ahead, mut rng) =
+        (log.reader(), log.reader().reading_ahead(), fastrand::Rng::with_seed(1));
+    let mut next = Index(1);
+    while next <= plain.terms().last().index {
+        let (through, bytes_max) = (next + rng.u64(..400), rng.usize(..200_000));
+        let read = ahead.entries(next, through, bytes_max).unwrap();
+        assert!(read == plain.entries(next, through, bytes_max).unwrap(), "from {next}");
+        let before = std::mem::replace(&mut next, read[read.len() - 1].index + 1);
+        if (before..next).contains(&Index(20_000)) {
+            apply(&mut log, Op::TruncateSuffix { from: next + 5 });
+            let others = entries(next.0 + 5..=25_000)
+                .into_iter()
+                .map(|it| Entry { payload: "other".into(), ..it });
+            apply(&mut log, Op::Append(others.collect()));
+        }
+    }
+    assert_eq!(next, Index(25_001));
 }

@@ -97,7 +97,12 @@ fn run(args: &[String], runtime_dir: &Path) -> Result<()> {
 
     // One log for the process, and one node for each group.
     let config = Config::new(root.join(member.to_string()), runtime_dir);
-    let log = Arc::new(Groups::examine(Arc::new(RealDisk), config)?.open()?);
+    let found = Groups::examine(Arc::new(RealDisk), config)?;
+    if let Some(sign) = found.copied {
+        // Each node would refuse it too, but by then the copy would have taken its original's place.
+        return Err(format!("the directory may have forgotten votes: {sign}").into());
+    }
+    let log = Arc::new(found.open()?);
     let (sender, events) = mpsc::channel();
     let (logger, mut shards) = (slog::Logger::root(slog::Discard, slog::o!()), BTreeMap::new());
     for group in 0..count {
