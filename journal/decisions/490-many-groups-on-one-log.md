@@ -22,4 +22,7 @@ And it can take a trim whose segment is gone. So the header has the cuts and the
 The stream knows how many records it has lost, so each group's mark is now its last index plus that number. The records of a batch whose control record is gone must be counted too.
 One history of raft-rs then never left its doubt. We believe that a carried entry had been lost, which also counted as unbounded, but did not catch it again. That case now has a mark, and the test fails on a mark that is far off.
 
+**Do the tests bite?** We broke seven rules by hand. The random crashes caught five: a lost cut, an uncopied vote, uncounted records of a torn batch, a carry without its summary, and an ignored gap.
+They missed a deleted start of the replay and a carried entry that is lost, because idle groups nearly always hold older segments. Those two, and a trim that is not copied, have tests of their own.
+
 **Findings are kept for each group.** A host may open a group late, or not at all in some process. So the loss is in the group's header, and a copy or a reboot is judged by the session that last opened the group.

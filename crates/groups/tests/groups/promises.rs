@@ -417,3 +417,81 @@ fn reading_ahead_mixes_up_no_groups_and_gives_nothing_that_was_replaced() {
         }
     }
 }
+
+#[test]
+fn segments_that_a_replay_needs_stay_although_no_entry_is_in_them() {
+    let (disk, mut config) = (machine(1), rig::config());
+    config.replay_bytes = 200 << 10;
+    let log = rig::open_with(&disk, config.clone()).unwrap();
+    let (quiet, busy) = (group(&log, 1), group(&log, 2));
+    quiet.save(vote(3, 1)).unwrap();
+    for _ in 0..40 {
+        append(&busy, 20, 1000);
+        busy.truncate_prefix(busy.last().index).unwrap();
+        log.tidy().unwrap();
+        let crashed = disk.fork();
+        crashed.power_loss();
+        let reopened = rig::open_with(&crashed, config.clone()).unwrap();
+        assert!(reopened.ids() == [1, 2] && !is_in_doubt(&reopened, 1));
+    }
+}
+
+#[test]
+fn lost_trim_whose_segments_are_gone_costs_no_later_entry() {
+    let (disk, mut config) = (machine(1), rig::config());
+    config.slack_bytes = 1 << 30;
+    let log = rig::open_with(&disk, config).unwrap();
+    let (quiet, busy) = (group(&log, 1), group(&log, 2));
+    append(&quiet, 10, 100);
+    churn(&log, &busy);
+    append(&quiet, 2, 100);
+    append(&busy, 100, 1000);
+    quiet.truncate_prefix(Index(10)).unwrap();
+    log.tidy().unwrap();
+    log.flush().wait().unwrap();
+    while log.stats().stream.log_bytes > 1 << 20 {
+        std::thread::yield_now();
+    }
+    drop(log);
+    lose_tail(&disk, STREAM);
+    let log = open(&disk);
+    assert!(is_in_doubt(&log, 1));
+    assert_holds(&group(&log, 1), 11, 12, 100);
+}
+
+#[test]
+fn damage_to_carried_entries_whose_originals_are_gone_leaves_a_prefix_and_a_mark() {
+    let disk = machine(1);
+    let log = open(&disk);
+    let (idle, busy) = (group(&log, 1), group(&log, 2));
+    append(&idle, 20, 100);
+    while log.stats().carried_bytes == 0 {
+        append(&busy, 5, 1000);
+        busy.truncate_prefix(busy.last().index).unwrap();
+        log.tidy().unwrap();
+    }
+    // The originals lie in the first segment.
+    let base = || Log::inspect(Arc::new(disk.clone()), Path::new(STREAM)).unwrap().terms.base();
+    while base().index == Index(0) {
+        std::thread::yield_now();
+    }
+    drop(log);
+    let copy = entry(1, 20, 1, 100).payload;
+    let place = rig::segments(&disk, STREAM).into_iter().rev().filter_map(|path| {
+        let bytes = tidemark_log::Disk::read(&disk, &path).unwrap();
+        Some((bytes.windows(copy.len()).position(|it| it == copy)?, path))
+    });
+    let (mut cuts, (tail, _)) = (place.collect::<Vec<_>>(), rig::tail(&disk, STREAM).unwrap());
+    // The log must end at the copy, even if it has moved on to another segment.
+    if cuts.iter().all(|cut| cut.1 != tail) {
+        cuts.push((0, tail));
+    }
+    for (at, path) in cuts {
+        disk.truncate(&path, at as u64).unwrap();
+    }
+    let log = open(&disk);
+    let found = log.examine_group(1).unwrap();
+    let Verdict::PossiblyLost { exact_mark, .. } = found.verdict else { panic!("{found:?}") };
+    assert!(exact_mark.is_none_or(|mark| mark.index >= Index(20)));
+    assert_eq!(found.terms.last(), Position::default());
+}
