@@ -11,7 +11,7 @@ RUN --mount=type=cache,target=/source/target \
 FROM debian:bookworm-slim
 # The health checks use curl, so that the HTTP port can stay on loopback.
 RUN apt-get update \
-    && apt-get install --yes --no-install-recommends curl etcd-client libstdc++6 \
+    && apt-get install --yes --no-install-recommends ca-certificates curl etcd-client libstdc++6 \
     && rm -rf /var/lib/apt/lists/* \
     && groupadd --gid 10001 tidemark \
     && useradd --uid 10001 --gid 10001 --shell /usr/sbin/nologin tidemark \

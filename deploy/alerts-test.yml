@@ -231,3 +231,39 @@ tests:
         expr: *repair_alerts
         exp_samples:
           - { labels: '{alertname="TidemarkCannotRepairValues"}', value: 1 }
+
+  - name: the archive's store goes down for a quarter of an hour, and the log drops entries meanwhile
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_ready{job="tidemark",instance="a"}', values: "1x200" }
+      - { series: 'tidemark_archive_lag_seconds{job="tidemark",instance="a"}', values: "0x70 60+60x19 0x110" }
+      - { series: 'tidemark_archive_alarm{job="tidemark",instance="a"}', values: "0x70 1x24 0x105" }
+      - { series: 'tidemark_archive_in_gap{job="tidemark",instance="a"}', values: "0x90 1x4 0x105" }
+      - { series: 'tidemark_archive_gaps{job="tidemark",instance="a"}', values: "0x90 1x110" }
+    promql_expr_test:
+      - { eval_time: 69m, expr: 'ALERTS{alertname=~"TidemarkArchive.*"}', exp_samples: [] }
+      - eval_time: 88m
+        expr: count by (alertname) (ALERTS{alertname=~"TidemarkArchive.*",alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkArchiveLags"}', value: 1 }
+          - { labels: '{alertname="TidemarkArchiveFails"}', value: 1 }
+      - eval_time: 120m
+        expr: count by (alertname) (ALERTS{alertname=~"TidemarkArchive.*"})
+        exp_samples: [{ labels: '{alertname="TidemarkArchiveHasAGap"}', value: 1 }]
+      - { eval_time: 160m, expr: 'ALERTS{alertname=~"TidemarkArchive.*"}', exp_samples: [] }
+
+  - name: backups stop, and the node that gave the last one restarts; an archive's bases stop too
+    interval: 4m
+    input_series:
+      - { series: 'tidemark_last_backup_timestamp_seconds{job="a"}', values: "1x100 0x1400" }
+      - { series: 'tidemark_last_backup_timestamp_seconds{job="b"}', values: "0x1500" }
+      - { series: 'tidemark_archive_alarm{job="b"}', values: "0x1500" }
+      - { series: 'tidemark_archive_index{job="b"}', values: "0+1x1500" }
+      - { series: 'tidemark_archive_last_base_timestamp_seconds{job="b"}', values: "1x1500" }
+    promql_expr_test:
+      - { eval_time: 47h, expr: 'ALERTS{alertname=~".*NoRecent.*"}', exp_samples: [] }
+      - eval_time: 90h
+        expr: count by (alertname, job) (ALERTS{alertname=~".*NoRecent.*",alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="TidemarkHasNoRecentBackup",job="a"}', value: 1 }
+          - { labels: '{alertname="TidemarkArchiveHasNoRecentBase",job="b"}', value: 1 }

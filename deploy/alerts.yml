@@ -156,3 +156,43 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Work on the state of {{ $labels.instance }} hangs. See its /readyz, and check its disk."
+  - name: tidemark-archive
+    rules:
+      # The writer knows best. The other members learn of its uploads a little later.
+      - alert: TidemarkArchiveLags
+        expr: min by (job) (tidemark_archive_lag_seconds and tidemark_ready == 1) > 10
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The archive of {{ $labels.job }} lacks the latest writes. See `tidemark status`, before the log drops them."
+      - alert: TidemarkArchiveHasAGap
+        expr: |
+          max by (job) (tidemark_archive_in_gap) == 1
+          or max by (job) (tidemark_archive_gaps) > max by (job) (tidemark_archive_gaps offset 1h)
+        labels: { severity: page }
+        annotations:
+          summary: "Some revisions of {{ $labels.job }} cannot be restored. See `tidemark archive status`."
+      - alert: TidemarkArchiveFails
+        expr: tidemark_archive_alarm == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive. Its /status says why."
+      # A cluster without writes needs no new base.
+      - alert: TidemarkArchiveHasNoRecentBase
+        expr: |
+          time() - max by (job) (tidemark_archive_last_base_timestamp_seconds) > 3 * 86400
+          and max by (job) (tidemark_archive_index) > max by (job) (tidemark_archive_index offset 6h)
+        for: 5h
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archive of {{ $labels.job }} has had no base for three days, so it is neither pruned nor quick to restore."
+      # A node forgets the time when it restarts, so Prometheus has to remember it.
+      - alert: TidemarkHasNoRecentBackup
+        expr: |
+          time() - max by (job) (max_over_time(tidemark_last_backup_timestamp_seconds[3d])) > 2 * 86400
+          unless on (job) tidemark_archive_alarm
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.job }} has no archive, and has had no good backup for days."

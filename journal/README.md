@@ -202,6 +202,9 @@ the next number.
 | 451 | [A cold value opens no file, but still takes three reads](decisions/451-a-cold-value.md) | Six designs for two reads, and what each would cost. `HashKV` has a limit. |
 | 452 | [Upkeep has one piece on its way to the disk](decisions/452-one-piece-at-a-time.md) | Three writers sent a megabyte at once. A rebuild's tail is not the disk's. |
 | 411 | [The archive: runs of entries under a chain of manifests](decisions/411-the-archives-design.md) | A design, not yet built. |
+| 411 | [The archive: runs of entries under a chain of manifests](decisions/411-the-archives-design.md) | The design. 480 corrects it. |
+| 480 | [The archive as built](decisions/480-the-archive-as-built.md) | A writer learns only by looking, members take over by patience, and deleting needs no clock. |
+| 481 | [The archive's speed](decisions/481-the-archives-speed.md) | Its lag and cost at 40,000 writes/s, and the rates of a base, a restore and a replay. |
 | 290 | [A guest writes only to win](decisions/290-a-guest-writes-only-to-win.md) | Undone: elections published values that their candidates had replaced. |
 | 295 | [A watcher searches the sweep](decisions/295-a-watcher-searches-the-sweep.md) | The log shows whether a large lease had any of a watcher's keys. |
 | 470 | [A backup's objects lie behind the disk's interface](decisions/470-objects-lie-behind-the-disk.md) | A base leaves the machine as it is fetched, and every restore is a fetch. |

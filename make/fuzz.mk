@@ -1,4 +1,4 @@
-.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz adapter-fuzz
+.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz archive-fuzz adapter-fuzz
 
 FUZZ_SECONDS ?= 600
 
@@ -22,6 +22,10 @@ challenge-fuzz:
 # What a machine remembers outside its volume.
 record-fuzz:
 	cd crates/server && cargo fuzz run --sanitizer none record -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
+
+# An archive's manifests, pages and runs.
+archive-fuzz:
+	cd crates/server && cargo fuzz run --sanitizer none archive -- -max_len=1024 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
 
 # The record that the raft-rs adapter keeps beside its vote.
 adapter-fuzz:

@@ -1,6 +1,16 @@
 # 411. The archive: runs of entries under a chain of manifests
 
-**This is a design. None of it is built, and every figure is arithmetic.**
+**This is the design as it was before the work, and every figure is arithmetic.** [480](480-the-archive-as-built.md) says what was built, and corrects it:
+
+| Here | As built |
+|---|---|
+| Manifests form a chain, and a writer looks for its own among the ancestors | There is no chain. A writer ignores the outcome of its create, and looks at the newest |
+| The leader names the uploader | Each member watches the manifest, and names itself if that stands still |
+| A run has the state's running hash | It has the hash of its last entry, and the manifest has one such anchor |
+| A mark is a time, and never goes back | It has an index too, and may go back |
+| Objects are named by their hashes, and deleted a day after their last use | Names also have the manifest of their birth, so deleting needs no clock |
+| An owner has a lineage, and a node halts at its successor's archive | An owner is a cluster id. A node that is refused raises an alarm, and serves |
+| A restore keeps a run as a blob file | It copies the values |
 
 ## The problem
 

@@ -9,7 +9,7 @@ use tidemark_etcd::{CallError, Client, Login, Tls};
 use tidemark_server::api::own;
 use tidemark_server::config::Url;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 #[group(id = "cluster")]
 pub struct Endpoints {
     /// The nodes' client addresses
@@ -92,7 +92,7 @@ pub async fn statuses(clients: &[Client]) -> Vec<Result<Status, String>> {
     answers
 }
 
-async fn status(client: Client) -> Result<Status, String> {
+pub async fn status(client: Client) -> Result<Status, String> {
     // A status is public, and is needed most when a login could not be checked.
     let client = client.with_login(None).with_timeout(std::time::Duration::from_secs(2));
     let reply = async {

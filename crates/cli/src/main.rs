@@ -6,6 +6,7 @@
     reason = "they panic: use `outln!` or `errln!`"
 )]
 
+mod archive;
 mod backup;
 mod confine;
 mod dev;
@@ -63,10 +64,17 @@ enum Command {
     Upgrade(upgrade::Args),
     /// Check every byte of a stopped node, or of a backup
     Verify(verify::Args),
-    /// Copy the ledger from a running cluster into a new directory
-    Backup(backup::Args),
-    /// Make an empty directory the seed of a new cluster, from a backup
+    /// Copy the ledger from a running cluster into a new directory, or into an archive
+    Backup(Box<backup::Args>),
+    /// Make an empty directory the seed of a new cluster, from a backup or an archive
     Restore(Box<restore::Args>),
+    /// Show or check an archive
+    #[command(subcommand)]
+    Archive(archive::Command),
+    /// Print the keys of a prefix from an archive, as they were at some revision or time
+    Export(archive::export::Args),
+    /// Create the keys of an export in a running cluster, where they do not exist
+    PutBack(archive::put_back::Args),
     /// Copy the keys, leases, roles and users of a running etcd into an empty cluster
     Import(Box<import::Args>),
     Bench(Box<bench::Args>),
@@ -106,6 +114,9 @@ fn main() {
         Command::Verify(args) => verify::run(&args),
         Command::Backup(args) => backup::run(&args),
         Command::Restore(args) => restore::run(*args),
+        Command::Archive(command) => archive::run(&command),
+        Command::Export(args) => archive::export::run(&args),
+        Command::PutBack(args) => archive::put_back::run(&args),
         Command::Import(args) => import::run(&args),
         Command::Bench(args) => bench::run(&args),
         Command::Floor(args) => floor::run(&args),

@@ -1,24 +1,33 @@
 //! `tidemark restore`: makes an empty data directory the seed of a new cluster.
 
-use std::path::PathBuf;
+use std::path::Path;
+use std::sync::Mutex;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, ensure};
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
+use tidemark_archive::{Archive, Location, Until};
+use tidemark_kv::Quarantine;
+use tidemark_log::Index;
 use tidemark_offline::explain;
-use tidemark_offline::restore::restore;
+use tidemark_offline::restore::{restore, restore_archive};
 use tidemark_server::config::{Config, Settings, default_runtime_dir};
 use tidemark_store::{Backup, StoreError};
-use tidemark_task::outln;
+use tidemark_task::{errln, outln};
 
+use crate::archive::{Building, Source};
 use crate::backup::{LostRows, differing};
 use crate::progress::Progress;
 use crate::recover::NEXT_STEPS;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A directory made by `tidemark backup`
-    backup: PathBuf,
+    /// A directory made by `tidemark backup`, or an archive's directory or `s3://BUCKET/PREFIX`
+    #[arg(value_name = "URL")]
+    backup: Location,
+    /// Stop at this revision, or at a time such as 2027-01-10T14:02:00Z [default: the last that an archive has]
+    #[arg(long, value_name = "REV|TIME")]
+    until: Option<Until>,
     // Off by default, because a slot in such a span could be sold twice. It restores all the other
     // rows of a rescued backup. Give it when the restore asks for it, and no sound disk or backup is
     // left. See journal/bugs/a-rescue-undid-a-large-delete-without-saying-so.md.
@@ -32,41 +41,120 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = config_as_owner(args.settings)?;
     let _scratch = crate::confine::root_to_node(&config.data_dir, &config.runtime_dir)?;
-    let backup = match Backup::load(&args.backup) {
-        Err(StoreError::Format(unknown)) => return Err(unknown.into()),
-        loaded => loaded.context("this is not a whole backup")?,
+    let consent =
+        Consent { missing_spans: args.missing_spans.unwrap_or(0), warnings: Mutex::default() };
+    let (revision, quarantine) = match &args.backup {
+        Location::Directory(path) if !Archive::is_in(path) => {
+            from_backup(path, args.until, &config, &consent)?
+        }
+        location => from_archive(location, args.until, &config, &consent)?,
     };
-    let lost_rows = LostRows::of(&backup).context("the backup cannot be restored")?;
-    if args.missing_spans.unwrap_or(0) != lost_rows.span_count() {
-        bail!(
-            "nothing has been changed: the backup lacks {}. Restore another backup, or accept that with --missing-spans {}",
-            lost_rows.list().as_deref().unwrap_or("no rows"),
-            lost_rows.span_count()
-        );
-    }
-    let has_differing_rows = differing::is_marked(backup.path())?;
-    let mut progress = Progress::start("restoring", Some(backup.listing().bytes()));
-    let quarantine = restore(&backup, &config, |bytes| progress.advance(bytes))
-        .context("the backup cannot be restored")?;
-    drop(progress);
     outln!(
-        "{} is a seed, and holds the ledger as of revision {}. {NEXT_STEPS}",
-        config.name,
-        backup.listing().progress.position.index
+        "{} is a seed, and holds the ledger as of revision {revision}. {NEXT_STEPS}",
+        config.name
     );
-    if let Some(warning) = backup.damage().warning() {
-        outln!("WARNING: when the backup was taken, {warning}. `tidemark verify` names the keys.");
+    for warning in consent.warnings.into_inner().expect("no thread has panicked") {
+        outln!("WARNING: {warning}");
     }
-    if let Some(rows) = lost_rows.list() {
-        outln!("WARNING: the backup lacks {rows}");
-    }
-    if has_differing_rows {
-        outln!("WARNING: when the backup was taken, {}", differing::WARNING);
+    if config.archive.is_some() {
+        outln!(
+            "The new cluster will not write to the old one's archive. Give its members another --archive."
+        );
     }
     if let Some(words) = explain(&quarantine) {
         outln!("{words}");
     }
     Ok(())
+}
+
+fn from_backup(
+    path: &Path,
+    until: Option<Until>,
+    config: &Config,
+    consent: &Consent,
+) -> anyhow::Result<(Index, Quarantine)> {
+    let backup = match Backup::load(path) {
+        Err(StoreError::Format(unknown)) => return Err(unknown.into()),
+        loaded => loaded.context("this is not a whole backup, and not an archive")?,
+    };
+    let revision = backup.listing().progress.position.index;
+    ensure!(
+        until.is_none_or(|it| it == Until::Revision(revision.0)),
+        "nothing has been changed: this is a backup of revision {} alone, and --until needs an archive",
+        revision.0
+    );
+    consent.check(&backup).context("nothing has been changed")?;
+    let mut progress = Progress::start("restoring", Some(backup.listing().bytes()));
+    let quarantine = restore(&backup, config, |bytes| progress.advance(bytes));
+    Ok((revision, quarantine.context("the backup cannot be restored")?))
+}
+
+fn from_archive(
+    location: &Location,
+    until: Option<Until>,
+    config: &Config,
+    consent: &Consent,
+) -> anyhow::Result<(Index, Quarantine)> {
+    let source =
+        Source { location: location.clone(), archive_key_file: config.archive_key_file.clone() };
+    let (archive, manifest) = source.open().context("nothing has been changed")?;
+    let target = archive.target(&manifest, until).context("nothing has been changed")?;
+    errln!(
+        "restoring cluster {:x} to revision {}, from its base of revision {}",
+        manifest.cluster_id,
+        target.index.0,
+        target.base.index.0
+    );
+    if let Some(gap) =
+        manifest.gaps().last().filter(|it| until.is_none() && it.last_revision.is_none())
+    {
+        consent.warn(format!(
+            "the cluster went on beyond revision {}, but the archive has a gap there",
+            gap.first_revision - 1
+        ));
+    }
+    let (mut building, check) = (Building::start(&target), |base: &_| {
+        consent.check(base).map_err(|why| format!("{why:#}"))
+    });
+    let quarantine = restore_archive((&archive, location, &target), config, &check, &mut |step| {
+        building.show(step);
+    });
+    Ok((target.index, quarantine.context("the archive cannot be restored")?))
+}
+
+/// What the operator has accepted, and what to remind them of at the end.
+struct Consent {
+    missing_spans: usize,
+    warnings: Mutex<Vec<String>>,
+}
+
+impl Consent {
+    fn check(&self, backup: &Backup) -> anyhow::Result<()> {
+        let lost_rows = LostRows::of(backup).context("the backup cannot be restored")?;
+        let rows = lost_rows.list();
+        ensure!(
+            self.missing_spans == lost_rows.span_count(),
+            "the backup lacks {}. Restore another backup, or accept that with --missing-spans {}",
+            rows.as_deref().unwrap_or("no rows"),
+            lost_rows.span_count()
+        );
+        if let Some(warning) = backup.damage().warning() {
+            self.warn(format!(
+                "when the backup was taken, {warning}. `tidemark verify` names the keys."
+            ));
+        }
+        if let Some(rows) = rows {
+            self.warn(format!("the backup lacks {rows}"));
+        }
+        if differing::is_marked(backup.path())? {
+            self.warn(format!("when the backup was taken, {}", differing::WARNING));
+        }
+        Ok(())
+    }
+
+    fn warn(&self, warning: String) {
+        self.warnings.lock().expect("no thread has panicked").push(warning);
+    }
 }
 
 /// Becomes the owner of the data directory, and returns the configuration for that user.

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use tidemark_archive::Archive;
 use tidemark_log::{Inspection, Log, Loss, Position, RealDisk, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
 use tidemark_server::seed::refuse_if_unfinished;
@@ -41,6 +42,7 @@ pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
         );
         return Ok(());
     }
+    ensure!(!Archive::is_in(dir), "this is an archive: use `tidemark archive verify`");
     refuse_if_unfinished(dir)?;
     ensure!(dir.join("log").is_dir(), "{} is neither a data directory nor a backup", dir.display());
     // The log's own lock: files that a running node is changing would look damaged.

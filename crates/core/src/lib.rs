@@ -43,11 +43,12 @@
 //! | `pace`, `slow_leader` | Measure how well a node keeps up, and advise a slow leader to give way |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
 //! | `message`, `ping_message`, `replies`, `codec` | Define what nodes send each other, and its bytes |
-//! | [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
+//! | [`archive`], [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
 mod admin;
 mod admission;
 mod applying;
+pub mod archive;
 mod boot;
 mod call;
 mod chores;
@@ -82,7 +83,7 @@ pub use self::boot::{LogDirectory, Storage, examine_log};
 pub use self::call::{
     Allowance, Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Operation, Origin, Reply,
 };
-pub use self::chores::{AutoCompaction, Chore, Leading, Moment, Sweeping};
+pub use self::chores::{AutoCompaction, Chore, Leading, Moment, Sweeping, TimeMarks};
 pub use self::failure::{Failure, LockError, MemberError};
 pub use self::input::{Health, Input};
 pub use self::leases::CLOCK_INTERVAL_MAX;

@@ -90,6 +90,8 @@ pub struct Status {
     pub confirmed_in_seconds: Option<u64>,
     /// A state transfer that it is receiving.
     pub transfer: Option<TransferStatus>,
+    /// Its archive, if it has `--archive`.
+    pub archive: Option<crate::archive::Report>,
     /// Acknowledged writes that the cluster may have lost.
     pub possible_loss: Option<PossibleLoss>,
     /// It has stopped serving for good, and keeps its data. `waiting` says why.

@@ -28,6 +28,8 @@ pub const IDENTITY: Format = Format::new("identity", 1, [3, 3, 3]);
 pub const STATE: Format = Format::new("state", 2, [5, 6, 7]);
 /// The list of files that heads a backup or a state transfer.
 pub const BACKUP: Format = Format::new("backup", 1, [2, 2, 2]);
+/// An archive's manifests, pages and runs. None is written before the third cluster version.
+pub const ARCHIVE: Format = Format::new("archive", 1, [1, 1, 1]);
 
 /// The cluster's version itself, which is checked and announced like that of a format.
 const CLUSTER: Format = Format::new(
@@ -156,7 +158,9 @@ mod tests {
     #[test]
     fn the_documented_table_has_the_same_versions() {
         let document = include_str!("../../../docs/formats.md");
-        for Format { name, versions, .. } in [CLUSTER, PEER, ENTRY, IDENTITY, STATE, BACKUP] {
+        for Format { name, versions, .. } in
+            [CLUSTER, PEER, ENTRY, IDENTITY, STATE, BACKUP, ARCHIVE]
+        {
             let row = format!("| {name} | {} | {} |", versions.oldest, versions.newest);
             assert!(document.contains(&row), "docs/formats.md lacks the row `{row}`");
         }

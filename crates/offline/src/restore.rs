@@ -1,10 +1,10 @@
-//! Restores a backup into an empty data directory, as the seed of a new cluster.
+//! Restores a backup or an archive into an empty data directory, as the seed of a new cluster.
 //!
 //! A half-restored directory looks like an empty or a damaged disk, which a node would heal by
 //! giving it up. So the file `DIR/RESTORING` is made durable before anything else is written, and
 //! is removed last. While it exists, the node refuses to start, and the log and the state in `DIR`
-//! belong to the restore. It deletes no other file, and nothing that was set aside. The file holds
-//! the listing of the backup, so running the restore again with the same backup keeps the files
+//! belong to the restore. It deletes no other file, and nothing that was set aside. The file names
+//! the backup or the base, so running the restore again with the same backup keeps the files
 //! that were already copied.
 
 use std::fs::{self, File};
@@ -13,10 +13,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tidemark_archive::{Archive, ArchiveError, Location, Target};
 use tidemark_core::LogDirectory;
 use tidemark_kv::Quarantine;
+use tidemark_log::Index;
 use tidemark_replica::{Membership, Seed};
-use tidemark_server::config::Config;
+use tidemark_server::config::{ARCHIVE_WORK, Config};
 use tidemark_server::formats::{self, Entries};
 use tidemark_server::seed::{LogFiles, MARKER, clock, identity_in, refused};
 use tidemark_server::{DirectoryLock, NodeError};
@@ -33,28 +35,101 @@ pub fn restore(
     on_bytes: impl FnMut(usize) + Send,
 ) -> Result<Quarantine, NodeError> {
     clock::check_against_backup(backup.path(), std::time::SystemTime::now())?;
-    let created = config.data_dir.ancestors().take_while(|it| !it.exists()).count();
-    let _lock = DirectoryLock::take(&config.data_dir)?;
-    formats::check_data_dir(&config.data_dir, Entries::Newest)?;
-    refuse_if_in_the_way(backup, config)?;
-    let marker = Marker::place(config, created)?;
-    let listing = backup.listing().encode();
-    if marker.read()? != listing {
-        marker.start_over(config, &listing)?;
-    }
-    // Only the state is worth keeping: the log holds nothing but the node's identity.
-    marker.delete_from(&config.log_dir(), |name| !name.starts_with("aside"))?;
-
-    let store = match install(backup, &config.state_dir(), on_bytes) {
-        Ok(store) => store,
-        Err(error) => {
+    refuse_if_in_the_way(backup.path(), config)?;
+    make_seed(config, &backup.listing().encode(), |marker| {
+        install(backup, &config.state_dir(), on_bytes).or_else(|error| {
             if error.is_damage() {
                 // The damage may be in our copy as well as in the backup.
                 marker.start_over(config, &[])?;
             }
-            return Err(error.into());
+            Err(error.into())
+        })
+    })
+}
+
+/// Judges the base of an archive once its tables are here, and before its values are copied.
+pub type CheckBase<'a> = &'a dyn Fn(&Backup) -> Result<(), String>;
+
+/// How far a restore from an archive has got.
+#[derive(Clone, Copy, Debug)]
+pub enum Step {
+    /// So many more bytes of the base are here.
+    Copied(usize),
+    /// The entries up to this one have been applied.
+    Applied(Index),
+}
+
+/// Like [`restore`], for the `target` in the archive at `location`. It carries on with an interrupted restore from the same base,
+/// unless that has gone beyond the target.
+pub fn restore_archive(
+    (archive, location, target): (&Archive, &Location, &Target),
+    config: &Config,
+    check: CheckBase<'_>,
+    on_step: &mut (dyn FnMut(Step) + Send),
+) -> Result<Quarantine, NodeError> {
+    clock::check_against_archive(target.base.millis, std::time::SystemTime::now())?;
+    if let Location::Directory(path) = location {
+        refuse_if_in_the_way(path, config)?;
+    }
+    let (origin, state_dir) = (format!("{location} {:?}", target.base), config.state_dir());
+    make_seed(config, origin.as_bytes(), |marker| {
+        if open_store(&state_dir).map_or(true, |it| it.progress().position.index > target.index) {
+            marker.start_over(config, origin.as_bytes())?;
         }
-    };
+        build_state(archive, target, &state_dir, check, on_step)
+    })
+}
+
+/// Takes the state in `state_dir` to `target`. It must be empty, or be what an earlier call with that base has left.
+pub fn build_state(
+    archive: &Archive,
+    target: &Target,
+    state_dir: &Path,
+    check: CheckBase<'_>,
+    on_step: &mut (dyn FnMut(Step) + Send),
+) -> Result<Store, NodeError> {
+    let (store, work) = (open_store(state_dir)?, state_dir.join(ARCHIVE_WORK));
+    let unusable = |why: ArchiveError| refused(&why.to_string());
+    if store.progress().position.index < target.base.index {
+        // The restore counts the tables a second time.
+        let mut early_bytes = 0;
+        let mut on_table = |bytes| {
+            early_bytes += bytes;
+            on_step(Step::Copied(bytes));
+        };
+        let base = archive.open_base(target, &work, &mut on_table).map_err(unusable)?;
+        let base = base.expect("only the empty state has no objects");
+        check(&base).map_err(|why| refused(&why))?;
+        store.restore(&base, &mut |bytes| {
+            on_step(Step::Copied(bytes.saturating_sub(early_bytes)));
+            early_bytes = early_bytes.saturating_sub(bytes);
+        })?;
+    }
+    if work.exists() {
+        fs::remove_dir_all(&work)?;
+    }
+    on_step(Step::Applied(store.progress().position.index));
+    archive.replay(target, &store, &mut |index| on_step(Step::Applied(index))).map_err(unusable)?;
+    Ok(store)
+}
+
+/// Marks the directory, has `build` make its state from the source that `origin` names, and makes that a seed.
+fn make_seed(
+    config: &Config,
+    origin: &[u8],
+    build: impl FnOnce(&Marker) -> Result<Store, NodeError>,
+) -> Result<Quarantine, NodeError> {
+    let created = config.data_dir.ancestors().take_while(|it| !it.exists()).count();
+    let _lock = DirectoryLock::take(&config.data_dir)?;
+    formats::check_data_dir(&config.data_dir, Entries::Newest)?;
+    let marker = Marker::place(config, created)?;
+    if marker.read()? != origin {
+        marker.start_over(config, origin)?;
+    }
+    // Only the state is worth keeping: the log holds nothing but the node's identity.
+    marker.delete_from(&config.log_dir(), |name| !name.starts_with("aside"))?;
+
+    let store = build(&marker)?;
     let membership = store.membership()?.and_then(|it| Membership::decode(&it.payload).ok());
     // A local backup may lack it, if it was in a bad block.
     let is_rescued = store.first_lost()?.is_some();
@@ -72,12 +147,11 @@ pub fn restore(
 }
 
 /// A backup must not lie among the files that the restore or the node replaces.
-fn refuse_if_in_the_way(backup: &Backup, config: &Config) -> Result<(), NodeError> {
-    let path = fs::canonicalize(backup.path()).map_err(|error| failed(&config.data_dir, &error))?;
+fn refuse_if_in_the_way(backup: &Path, config: &Config) -> Result<(), NodeError> {
+    let path = fs::canonicalize(backup).map_err(|error| failed(&config.data_dir, &error))?;
     let within = |directory| path.strip_prefix(fs::canonicalize(directory).ok()?).ok();
-    let is_the_states = |rest: &Path| {
-        rest.iter().next().is_none_or(|name| Store::is_own_name(&name.to_string_lossy()))
-    };
+    let is_the_states =
+        |rest: &Path| rest.iter().next().is_none_or(|name| is_replaced(&name.to_string_lossy()));
     if within(config.log_dir()).is_some() || within(config.state_dir()).is_some_and(is_the_states) {
         let path = path.display();
         return Err(refused(&format!(
@@ -93,9 +167,18 @@ fn install(
     state_dir: &Path,
     mut on_bytes: impl FnMut(usize) + Send,
 ) -> Result<Store, StoreError> {
-    let store = Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))?;
+    let store = open_store(state_dir)?;
     store.restore(backup, &mut on_bytes)?;
     Ok(store)
+}
+
+fn open_store(state_dir: &Path) -> Result<Store, StoreError> {
+    Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))
+}
+
+/// Whether a restore replaces what has this name in the state's directory.
+fn is_replaced(name: &str) -> bool {
+    Store::is_own_name(name) || name == ARCHIVE_WORK
 }
 
 /// Whether a directory holds no data. A node may have been started on it, or have rejoined.
@@ -151,7 +234,7 @@ impl Marker {
     /// no backup in between, so a half-deleted state is never carried on with.
     fn start_over(&self, config: &Config, listing: &[u8]) -> Result<(), NodeError> {
         self.step(|| self.file.set_len(0).and_then(|()| self.file.sync_all()))?;
-        self.delete_from(&config.state_dir(), Store::is_own_name)?;
+        self.delete_from(&config.state_dir(), is_replaced)?;
         self.step(|| self.file.write_all_at(listing, 0).and_then(|()| self.file.sync_all()))
     }
 

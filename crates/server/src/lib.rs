@@ -13,6 +13,7 @@
 //! - [`net`] has what those two share: listening sockets, TLS and limits on connections. `moving` moves
 //!   their connections between threads.
 //! - [`workers`] does whatever may wait for the disk: applying, reading and scrubbing.
+//! - `archiving` uploads the log and the state to the archive.
 //! - [`observe`] produces the status and the metrics.
 //! - [`seed`] and [`formats`] check a directory before it is opened, here and in `tidemark-offline`.
 //!
@@ -50,6 +51,8 @@
 //! | `state-collector` | 1 to 4 | Collect the garbage of blob files, and repair them. |
 //! | `state-compactor` | 0 or 1 | Compacts expired undo records, and tombstones while space is short. RocksDB has threads of its own as well. |
 //! | `state-deleter` | 1 | Deletes files slowly. |
+//! | `archive`, `archive-io` | 1 and 2, with `--archive` | Decide what to upload, and carry it to S3. |
+//! | `archive-job` | one for each request | Read, hash and encrypt a run, read a manifest, take a base, or delete old objects. |
 //! | `scrub` | 0 or 1 | Rereads the log and the state to find corruption. |
 //! | `disk-space` | 1 | Measures free space, and raises the `NOSPACE` alarm. |
 //! | `tidemark` (main) | 1 | Handles start-up, shutdown, signals, state transfers and the reloading of certificates. Returns freed memory to the system when the node is idle or near its limit. |
@@ -59,6 +62,7 @@
 //! | `close` | 1, at exit | Closes the log and the state, so that a hung disk cannot prevent the exit. |
 
 pub mod api;
+mod archiving;
 mod blocking;
 pub mod config;
 mod cpu_time;

@@ -17,6 +17,7 @@ use crate::api::backend::users::UsersMark;
 use crate::api::connection::placement::{Answers, ClientThreads};
 use crate::api::probes::Probes;
 use crate::api::{ApiServer, ClientListener};
+use crate::archiving::{ArchiveSources, Archiving};
 use crate::config::{Config, Port};
 use crate::directory_lock::DirectoryLock;
 use crate::driver::{Driver, StopProgress};
@@ -51,6 +52,7 @@ pub(crate) struct Node {
     driver: JoinHandle<Result<Exit, NodeError>>,
     /// The client threads and the driver's thread, which serve the clients' connections.
     serving_threads: (ClientThreads, RuntimeThread),
+    archiving: Archiving,
     storage: Storage,
     election_timeout: Duration,
     _lock: DirectoryLock,
@@ -58,15 +60,17 @@ pub(crate) struct Node {
 
 impl Node {
     /// Opens the data directory, and starts to serve other members and then clients.
+    #[expect(clippy::too_many_lines, reason = "it names each part of a node once, in order")]
     pub fn start(
         config: &Config,
         background: &Handle,
         probes: Arc<Probes>,
     ) -> Result<Self, NodeError> {
+        let scheduler = Scheduler::new(config.background_bytes_per_second);
+        let archive_writer = Archiving::open(config, &scheduler)?;
         let (peer_socket, tls, lock) = claim_ports_and_directory(config)?;
 
         let (inbox, events) = Inbox::new();
-        let scheduler = Scheduler::new(config.background_bytes_per_second);
         let (watchdog, status) = (Watchdog::default(), Arc::new(SharedStatus::default()));
         let recollection = Recollection::read(config);
         let (storage, store, core) =
@@ -94,7 +98,9 @@ impl Node {
         let (files, results) = ((&backend.log, &store), inbox.mailbox(Event::CatchUp));
         let catch_up = CatchUp::start(config, &handshake, files, &scheduler, results, background);
         replica.identity().doubt.ack_mark().inspect(|mark| catch_up.restore_tail(*mark));
+        let archiving = Archiving::start(config, archive_writer, archive_sources(&backend))?;
         let sources = StatusSources {
+            archive: archiving.report.clone(),
             store: store.clone(),
             catch_up: catch_up.clone(),
             set_aside: SetAside::watch([config.log_dir(), config.state_dir()], background),
@@ -164,6 +170,7 @@ impl Node {
             inbox,
             driver,
             serving_threads: (client_threads, driver_thread),
+            archiving,
             storage,
             election_timeout: config.election_timeout,
             _lock: lock,
@@ -196,7 +203,7 @@ impl Node {
             self.inbox.post(Event::Stop);
             self.driver.await
         });
-        drop(self.peer_listener);
+        drop((self.archiving, self.peer_listener));
         // However the driver has ended, it has failed its open calls. Their clients must hear that.
         self.api_server.drain(awaits_calls);
         drop(self.serving_threads);
@@ -232,6 +239,16 @@ fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
     let deadline = Instant::now() + 2 * config.election_timeout;
     while !status.is_ready() && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(2));
+    }
+}
+
+fn archive_sources(backend: &Backend) -> ArchiveSources {
+    ArchiveSources {
+        status: backend.status.clone(),
+        watch_limit: backend.watch_limit.clone(),
+        log: backend.log.clone(),
+        store: Arc::downgrade(&backend.store),
+        scheduler: backend.scheduler.clone(),
     }
 }
 

@@ -1,9 +1,10 @@
 //! The data directory as the core sees it while it boots.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage, Sweeping};
+use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage, Sweeping, TimeMarks};
 use tidemark_kv::Progress;
 use tidemark_log::{Found, Log, Loss, Position, Verdict};
 use tidemark_replica::{Identity, Start};
@@ -16,6 +17,9 @@ use crate::error::NodeError;
 use crate::event::{Event, Inbox};
 use crate::machine_record::Recollection;
 use crate::seed::{LogFiles, name_unnamed_seed, raise_old_seed};
+
+/// A restore to a time may lack the writes of this much before it.
+const TIME_MARK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Opened {
     pub core: Core<Caller>,
@@ -59,6 +63,10 @@ pub(crate) fn open(
         core.add_chore(
             AutoCompaction::new(retention.div_duration_f64(config.tick()).ceil() as u64),
         );
+    }
+    if config.archive.is_some() {
+        let interval_ticks = TIME_MARK_INTERVAL.div_duration_f64(config.tick()) as u64;
+        core.add_chore(TimeMarks::new(interval_ticks.max(1), tidemark_archive::unix_millis));
     }
     let store = directory.store.expect("the core has examined the state");
     Ok(Opened { core, log, store: Arc::new(store), corruptions: directory.corruptions })

@@ -17,9 +17,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tidemark_archive::{ArchiveError, Seal, WriterConfig};
+use tidemark_core::archive::Purpose;
 use tidemark_core::{Limits, PART_BYTES_MAX, ROUND_COST_MAX, SMALL_REPLY_BYTES_MAX};
 use tidemark_log::Mode;
 use tidemark_replica::{ELECTION_TICKS, WINDOW_DEFAULT};
+use tidemark_scheduler::Scheduler;
 use tidemark_store::{Store, StoreConfig};
 
 use crate::config::{Config, Durability, is_default_runtime_dir};
@@ -129,6 +132,27 @@ impl Config {
             history: self.history_retention,
             ..config
         }
+    }
+
+    /// The settings of its archive's writer, if it has an archive. It reads the key.
+    pub(crate) fn for_archive(
+        &self,
+        scheduler: &Scheduler,
+    ) -> Result<Option<WriterConfig>, ArchiveError> {
+        let Some(location) = self.archive.clone() else { return Ok(None) };
+        let memory_bytes = self.cache_limit_bytes as usize;
+        Ok(Some(WriterConfig {
+            location,
+            seal: Seal::from_file(self.archive_key_file.as_deref())?,
+            purpose: Purpose::Continuous,
+            keep: Some(self.archive_keep),
+            work: self.archive_work_dir(),
+            run_bytes_max: (memory_bytes / 256).clamp(256 << 10, 8 << 20),
+            store: StoreConfig {
+                scheduler: scheduler.clone(),
+                ..StoreConfig::with_memory((memory_bytes / 8).max(16 << 20))
+            },
+        }))
     }
 
     /// The settings of its replica.

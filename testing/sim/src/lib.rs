@@ -93,9 +93,13 @@ pub struct Args {
     threads: Option<usize>,
 }
 
-/// The simulator does not run the store, whose own tests catch its mutants.
+/// A simulated cluster runs neither the store nor the archive, whose own tests catch their mutants.
 fn simulated_mutants() -> impl Iterator<Item = Mutant> {
-    Mutant::ALL.iter().copied().filter(|mutant| mutant.area() != tidemark_mutant::Area::Store)
+    use tidemark_mutant::Area;
+    Mutant::ALL
+        .iter()
+        .copied()
+        .filter(|mutant| ![Area::Store, Area::Archive].contains(&mutant.area()))
 }
 
 /// Fails if a promise was broken.

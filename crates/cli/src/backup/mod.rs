@@ -4,20 +4,25 @@
 //! fetch the state, in a working directory beside it. It gets its name only once all of it is synced and
 //! has been read back and opened, so a backup that has its name restores. It needs no other backup, even
 //! if it shares files with the one that it was based on.
+//!
+//! A backup to S3, with a key, or to a directory that holds an archive is [a base of an archive](archived) instead.
 
+mod archived;
 pub mod differing;
 mod lost_rows;
 mod source;
-mod work_dir;
+pub mod work_dir;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use tidemark_archive::{Archive, Location};
 use tidemark_offline::local_backup::rescue;
 use tidemark_replica::Membership;
 use tidemark_server::DirectoryLock;
-use tidemark_server::config::absolute;
+use tidemark_server::config::{absolute, archive_keep};
 use tidemark_store::{Backup, FetchPlan, LostValue, Store, StoreError};
 use tidemark_task::{errln, outln};
 
@@ -31,8 +36,9 @@ const RESCUE: &str = "rescue";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The directory to create
-    backup: PathBuf,
+    /// The directory to create, or an archive's directory or `s3://BUCKET/PREFIX`
+    #[arg(value_name = "URL")]
+    backup: Location,
     #[command(flatten)]
     endpoints: Endpoints,
     // Off by default, because such a backup may lack acknowledged writes. It gains a backup where
@@ -59,10 +65,25 @@ pub struct Args {
     /// Keep an unfinished backup in BACKUP.partial, and go on from there if it exists
     #[arg(long)]
     resume: bool,
+    /// Encrypt the backup with this key. That makes it an archive, in a directory too
+    #[arg(long, env = "TIDEMARK_ARCHIVE_KEY_FILE", value_name = "FILE")]
+    archive_key_file: Option<PathBuf>,
+    /// Prune the archive of what no restore within this time needs [default: keep everything]
+    #[arg(long, value_name = "TIME", value_parser = archive_keep)]
+    archive_keep: Option<Duration>,
+    /// Where the tables wait on their way to an archive, unencrypted [default: $TMPDIR]
+    #[arg(long, value_name = "DIR")]
+    work_dir: Option<PathBuf>,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let backup = absolute(&args.backup, "the backup")?;
+    let wants_archive = args.archive_key_file.is_some() || args.archive_keep.is_some();
+    let backup = match &args.backup {
+        Location::Directory(path) if !wants_archive && !Archive::is_in(path) => {
+            absolute(path, "the backup")?
+        }
+        _ => return archived::run(args),
+    };
     ensure!(!backup.exists(), "{} exists: give a new directory", backup.display());
     let parent = backup.parent().context("give a new directory")?;
     let cannot_write = || format!("cannot write in {}", parent.display());
@@ -86,7 +107,7 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     let base =
         args.base.as_deref().map(Backup::load).transpose().context("--base is not a backup")?;
     let is_resumed = !Backup::values_under(work).is_empty();
-    let (taken, sent_bytes) = copy(args, base, work)?;
+    let (taken, node) = copy(args, base, work)?;
     let verified = verify(&taken).inspect_err(|error| {
         if let StoreError::Damaged { path, .. } | StoreError::Unreadable { path, .. } = error {
             // If this fails, the next try finds the same damage.
@@ -107,6 +128,9 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     drop(naming);
     File::open(backup.join(".."))?.sync_all()?;
     let is_whole = lost_values.is_empty() && lost_rows.is_empty();
+    if is_whole && !args.local {
+        node.report_success();
+    }
     if args.resume && (is_resumed || is_rescued) && !is_whole {
         if work.join(RESCUE).exists() {
             fs::remove_dir_all(work.join(RESCUE))?;
@@ -119,7 +143,7 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
         fs::remove_dir_all(work)?;
     }
     if args.base.is_some() || args.resume {
-        outln!("The node sent {sent_bytes} bytes");
+        outln!("The node sent {} bytes", node.sent_bytes());
     }
     outln!("{} holds the ledger as of revision {revision}, verified", backup.display());
     if !lost_values.is_empty() {
@@ -137,12 +161,9 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the backup, which is still under `work`, and how many bytes the node has sent.
-fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(Backup, u64)> {
-    // Tokio panics if it is refused its thread.
-    tidemark_task::require_threads(1)?;
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+/// Returns the backup, which is still under `work`, and the node that it is from.
+fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(Backup, Node)> {
+    let runtime = Node::runtime()?;
     let source = base.as_ref().map(|it| it.listing().source);
     let answers = runtime.block_on(answers(&args.endpoints))?;
     let (client, status) = choose(&answers, args.local, source)?;
@@ -191,7 +212,8 @@ fn copy(args: &Args, mut base: Option<Backup>, work: &Path) -> anyhow::Result<(B
     if status.differing_rows > 0 {
         differing::mark(taken.path())?;
     }
-    Ok((taken, node.sent_bytes()))
+    node.finish();
+    Ok((taken, node))
 }
 
 fn cluster_of(backup: &Backup) -> Option<u64> {

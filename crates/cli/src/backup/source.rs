@@ -29,37 +29,45 @@ const ROUND_CALLS: usize = 16;
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 /// For how long a balancer may pass one request only to other nodes.
 const MISDIRECTED_TIME_MAX: Duration = Duration::from_secs(30);
+const REPORT_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// The node that a backup is taken from.
-pub struct Node<'a> {
-    endpoints: &'a Endpoints,
+pub struct Node {
+    endpoints: Endpoints,
     /// The connection over which the node was last reached.
     client: Mutex<Client>,
-    status: &'a Status,
+    status: Status,
     local: bool,
     runtime: Runtime,
     sent_bytes: AtomicU64,
     has_failed_to_answer: AtomicBool,
-    progress: Mutex<Progress>,
+    progress: Mutex<Option<Progress>>,
 }
 
-impl<'a> Node<'a> {
+impl Node {
+    /// The runtime on which its calls are made.
+    pub fn runtime() -> anyhow::Result<Runtime> {
+        // Tokio panics if it is refused its thread.
+        tidemark_task::require_threads(1)?;
+        Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?)
+    }
+
     pub fn new(
-        endpoints: &'a Endpoints,
+        endpoints: &Endpoints,
         client: &Client,
-        status: &'a Status,
+        status: &Status,
         local: bool,
         runtime: Runtime,
     ) -> Self {
         Self {
-            endpoints,
+            endpoints: endpoints.clone(),
             client: Mutex::new(client.clone()),
-            status,
+            status: status.clone(),
             local,
             runtime,
             sent_bytes: 0.into(),
             has_failed_to_answer: false.into(),
-            progress: Mutex::new(Progress::start("copying", None)),
+            progress: Mutex::new(Some(Progress::start("copying", None))),
         }
     }
 
@@ -69,6 +77,36 @@ impl<'a> Node<'a> {
 
     pub fn has_failed_to_answer(&self) -> bool {
         self.has_failed_to_answer.load(Relaxed)
+    }
+
+    /// Its present status, unless another node or none answers.
+    pub fn status_now(&self) -> Option<Status> {
+        let client = self.client.lock().expect("no thread has panicked").clone();
+        let is_its =
+            |it: &Status| (it.cluster_id, &it.name) == (self.status.cluster_id, &self.status.name);
+        self.runtime.block_on(crate::endpoints::status(client)).ok().filter(is_its)
+    }
+
+    fn request(&self) -> BackupRequest {
+        let (node, cluster_id) = (Some(self.status.name.clone()), self.status.cluster_id);
+        BackupRequest { local: self.local, node, cluster_id, ..Default::default() }
+    }
+
+    /// Tells it that the backup is whole, for its metrics. The backup is no worse if this fails, as it does with an older node.
+    pub fn report_success(&self) {
+        let request = BackupRequest { is_finished: true, ..self.request() };
+        let _ = self
+            .runtime
+            .block_on(async { tokio::time::timeout(REPORT_TIME_MAX, self.call(&request)).await });
+    }
+
+    /// Prints how much it has sent.
+    pub fn finish(&self) {
+        self.progress.lock().expect("no thread has panicked").take();
+    }
+
+    fn show(&self, change: impl FnOnce(&mut Progress)) {
+        self.progress.lock().expect("no thread has panicked").as_mut().map(change);
     }
 
     /// Repeats a request until this node is the one that answers.
@@ -114,22 +152,20 @@ async fn call_until_admitted(
     }
 }
 
-impl Donors for Node<'_> {
+impl Donors for Node {
     fn ask(&self, _donor: usize, request: &StateRequest) -> Result<StateReply, String> {
-        let (node, cluster_id) = (Some(self.status.name.clone()), self.status.cluster_id);
-        let request =
-            BackupRequest { local: self.local, request: request.encode().into(), node, cluster_id };
+        let request = BackupRequest { request: request.encode().into(), ..self.request() };
         let reply = self.runtime.block_on(self.call(&request));
         self.has_failed_to_answer.fetch_or(reply.is_err(), Relaxed);
         let BackupReply { reply, .. } = reply.map_err(|why| why.to_string())?;
         self.sent_bytes.fetch_add(reply.len() as u64, Relaxed);
-        self.progress.lock().expect("no thread has panicked").advance(reply.len());
+        self.show(|progress| progress.advance(reply.len()));
         StateReply::decode(&reply)
             .ok_or_else(|| "use the `tidemark` of that node's release".to_owned())
     }
 
     fn note_progress(&self, _: tidemark_log::Index, left_bytes: u64) {
-        self.progress.lock().expect("no thread has panicked").expect_more(left_bytes);
+        self.show(|progress| progress.expect_more(left_bytes));
     }
 }
 

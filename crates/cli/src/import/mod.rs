@@ -7,7 +7,7 @@ mod leases;
 mod pages;
 mod rights;
 mod users;
-mod writes;
+pub mod writes;
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -117,7 +117,7 @@ pub async fn write(
     call(cluster, path, request).await
 }
 
-async fn call<T: Message + Default>(
+pub async fn call<T: Message + Default>(
     cluster: &Client,
     path: &'static str,
     request: &impl Message,

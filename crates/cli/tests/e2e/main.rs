@@ -13,6 +13,7 @@ mod program;
 mod sales;
 
 mod addresses;
+mod archive;
 mod backup;
 mod backup_power;
 mod bad_input;

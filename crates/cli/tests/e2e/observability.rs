@@ -20,7 +20,10 @@ fn value(metrics: &str, series: &str) -> f64 {
 #[tokio::test]
 async fn metrics_pass_promtool_and_show_the_work_done() {
     let certificates = Certificates::new();
-    let mut cluster = Cluster::start(3, &certificates.as_peer("member")).await;
+    let archive = tempfile::tempdir().unwrap();
+    let flags =
+        format!("{} --archive {}", certificates.as_peer("member"), archive.path().display());
+    let mut cluster = Cluster::start(3, &flags).await;
     cluster.write(30, 300).await;
     cluster.assert_nothing_is_lost().await;
     let leader = &cluster.nodes[cluster.leader().await];

@@ -91,7 +91,7 @@ async fn a_path_that_was_not_meant_so_creates_nothing() {
     };
     let serve = "serve --name n1 --initial-cluster n1=127.0.0.1:1";
     for (path, cause) in [
-        ("s3://ledger/monday", "this is a URL"),
+        ("gs://ledger/monday", "this is a URL"),
         ("\"/volume/data\"", "quotes"),
         ("${VOLUME}/data", "a variable"),
         ("~/data", "only a shell expands"),
@@ -101,6 +101,8 @@ async fn a_path_that_was_not_meant_so_creates_nothing() {
             "backup --endpoints 127.0.0.1:1 new --base",
             "restore --data-dir new",
             "verify",
+            "archive verify",
+            "serve --archive",
             "inspect",
             "recover",
             "dev --data-dir",

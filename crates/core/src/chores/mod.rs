@@ -9,8 +9,10 @@
 mod auto_compaction;
 mod schedule;
 mod sweeping;
+mod time_marks;
 
 pub use self::auto_compaction::AutoCompaction;
 pub use self::schedule::{Chore, Leading, Moment};
 pub(crate) use self::schedule::{Chores, body};
 pub use self::sweeping::Sweeping;
+pub use self::time_marks::TimeMarks;

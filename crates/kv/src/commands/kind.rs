@@ -46,6 +46,8 @@ pub(crate) enum Right<'a> {
     Root,
     /// Root. While users are off, it needs the operator's certificate if clients have any.
     Operator,
+    /// Likewise, or a user who has this role.
+    OperatorOr(&'a str),
 }
 
 /// One kind of command. The type is its protobuf message.

@@ -9,6 +9,7 @@ mod kind;
 pub mod lease;
 mod release;
 pub mod sweep;
+mod time_mark;
 pub mod users;
 
 use bytes::{BufMut, Bytes};
@@ -20,6 +21,7 @@ use tidemark_etcd::pb::{
 pub use self::compact::{Compacted, GetCompacted};
 pub(crate) use self::kind::{Access, Kind, Right, Rows};
 pub use self::release::ReleaseSpans;
+pub use self::time_mark::MarkTime;
 use crate::refusal::Refusal;
 use crate::rows::attachments::Named;
 use crate::rows::keys::Keys;
@@ -108,6 +110,8 @@ commands! {
     Compact(CompactionRequest) = 16,
     /// A read of the revision that the last of those named.
     GetCompacted(GetCompacted) = 17,
+    /// A time mark for the archive.
+    MarkTime(MarkTime) = 18,
     /// `tidemark release-spans`.
     ReleaseSpans(ReleaseSpans) = 20,
     /// A read of the next rows that a large delete has hidden.

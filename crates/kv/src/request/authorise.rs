@@ -161,7 +161,9 @@ fn judge(
     match right {
         Some(Right::Anyone) => return Ok(Verdict::Allowed),
         // Otherwise any application could make itself root, and then remove members.
-        Some(Right::Operator) if !policy.is_on() && principal.is_application() => {
+        Some(Right::Operator | Right::OperatorOr(_))
+            if !policy.is_on() && principal.is_application() =>
+        {
             return Err(Refusal::NotAnOperator);
         }
         _ if !policy.is_on() => return Ok(Verdict::Allowed),
@@ -267,7 +269,7 @@ impl<'a> Check<'a> {
                 }
                 _ if !self.holder.is_user() => return Err(Refusal::UserNotFound),
                 Right::OwnUser(name) => request.principal.name() == Some(name.as_bytes()),
-                Right::OwnRole(role) => self.holder.has_role(role),
+                Right::OwnRole(role) | Right::OperatorOr(role) => self.holder.has_role(role),
                 Right::Root | Right::Operator => false,
             },
         };

@@ -3,6 +3,8 @@
 #[macro_use]
 mod agreement;
 #[macro_use]
+mod archive;
+#[macro_use]
 mod calls;
 #[macro_use]
 mod deletes;

@@ -80,6 +80,9 @@ pub struct BackupRequest {
     /// That node's cluster, or 0 for any. A rehearsal's nodes have the names of production's.
     #[prost(fixed64, tag = "6")]
     pub cluster_id: u64,
+    /// The backup is whole. This request has no other purpose than to say so, for the metrics.
+    #[prost(bool, tag = "7")]
+    pub is_finished: bool,
 }
 
 /// The reply to a [`BackupRequest`].

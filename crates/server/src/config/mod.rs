@@ -22,7 +22,8 @@ use bytesize::{ByteSize, GIB, MIB};
 pub(crate) use exposure::Port;
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
-pub use settings::{Settings, check_if_path};
+pub use settings::{Settings, archive_keep, check_if_path};
+use tidemark_archive::Location;
 use tidemark_log::{Disk, RealDisk};
 pub use url::Url;
 
@@ -35,6 +36,9 @@ const ROOMY_LIMIT_BYTES: u64 = 512 * MIB;
 const BUFFER_BYTES_MIN: u64 = 16 * MIB;
 const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(50);
 const ELECTION_TIMEOUT_MAX: Duration = Duration::from_mins(1);
+
+/// The name of the [`Config::archive_work_dir`].
+pub const ARCHIVE_WORK: &str = "archive.tmp";
 
 /// Everything that a node is told from outside. [`Settings`] describes each field to operators.
 #[derive(Clone, Debug)]
@@ -94,6 +98,12 @@ pub struct Config {
     pub peer_tls: Option<TlsFiles>,
     /// Whether plain text is allowed beyond loopback.
     pub insecure: bool,
+    /// Where the archive is, if there is one.
+    pub archive: Option<Location>,
+    /// The file of an archive's key. `restore` has it without `archive`.
+    pub archive_key_file: Option<PathBuf>,
+    /// For how long the archive can restore a revision.
+    pub archive_keep: Duration,
     /// How log messages are written.
     pub log_format: LogFormat,
     /// The least severe log message shown.
@@ -249,6 +259,9 @@ impl Config {
                 given.peer_ca_file,
             )?,
             insecure: given.insecure.unwrap_or(false),
+            archive: given.archive,
+            archive_key_file: given.archive_key_file,
+            archive_keep: given.archive_keep.unwrap_or(Duration::from_hours(30 * 24)),
             log_format: given.log_format.unwrap_or_default(),
             log_level: given.log_level.unwrap_or(tracing::Level::INFO),
             slow_request_time: given.slow_request_time.unwrap_or(Duration::from_millis(100)),
@@ -304,7 +317,18 @@ impl Config {
             self.peer_tls.as_ref().is_none_or(|files| files.ca.is_some()),
             "--peer-cert-file needs --peer-ca-file, to check the other members' certificates"
         );
+        if let Some(Location::Directory(archive)) = &self.archive {
+            require!(
+                !absolute(archive, "--archive")?.starts_with(&self.data_dir),
+                "--archive is inside --data-dir, and would be lost with it: give a place that all members share"
+            );
+        }
         Ok(())
+    }
+
+    /// Where the tables of a base wait, on their way to or from an archive. They are links to those of the state.
+    pub fn archive_work_dir(&self) -> PathBuf {
+        self.state_dir().join(ARCHIVE_WORK)
     }
 
     /// Where the log lives.

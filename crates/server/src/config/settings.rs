@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::builder::{BoolishValueParser, PathBufValueParser, TypedValueParser, ValueParser};
 use clap::{Arg, Args, Command, FromArgMatches};
+use tidemark_archive::Location;
 
 use super::{ConfigError, Durability, LogFormat, Url};
 
@@ -142,6 +143,21 @@ pub struct Settings {
     #[arg(long, env = "TIDEMARK_INSECURE", num_args = 0..=1, default_missing_value = "true")]
     #[arg(require_equals = true, value_name = "BOOL", value_parser = BoolishValueParser::new())]
     pub insecure: Option<bool>,
+    // Off by default, because it needs a place outside the cluster. It gains a restore to any revision or time, and a
+    // copy that lacks under a second. It costs one follower a part of a core. Turn it on for every ledger that
+    // matters. See journal/decisions/480-the-archive-as-built.md.
+    /// Keep every write in this directory or `s3://BUCKET/PREFIX`; the same on every member [default: none]
+    #[arg(long, env = "TIDEMARK_ARCHIVE", value_name = "URL")]
+    pub archive: Option<Location>,
+    // Off by default, because an archive whose key is lost cannot be restored. It keeps the ledger from whoever can
+    // read the bucket. Turn it on unless the store is trusted as the nodes are. See
+    // journal/decisions/480-the-archive-as-built.md.
+    /// Encrypt the archive with this key, from `tidemark archive new-key` [default: none]
+    #[arg(long, env = "TIDEMARK_ARCHIVE_KEY_FILE", value_name = "FILE")]
+    pub archive_key_file: Option<PathBuf>,
+    /// For how long the archive can restore a revision [default: 30d]
+    #[arg(long, env = "TIDEMARK_ARCHIVE_KEEP", value_name = "TIME", value_parser = archive_keep)]
+    pub archive_keep: Option<Duration>,
     /// How log messages are written to standard error [default: text]
     #[arg(long, env = "TIDEMARK_LOG_FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -178,6 +194,18 @@ fn rate(text: &str) -> Result<ByteSize, String> {
     text.trim_end_matches("/s").parse()
 }
 
+/// Reads `--archive-keep`. Zero often means "for ever" elsewhere, and `3m` three months. Here they would
+/// delete nearly everything.
+pub fn archive_keep(text: &str) -> Result<Duration, String> {
+    if text.trim_start_matches(|it: char| it.is_ascii_digit()).trim() == "m" {
+        return Err("write `min` for minutes, or `d` for days".to_owned());
+    }
+    let keep = humantime::parse_duration(text).ok().filter(|it| *it >= Duration::from_secs(1));
+    keep.ok_or_else(|| {
+        "give a time of at least 1s, with its unit, such as 30d. For ever is 100y".to_owned()
+    })
+}
+
 /// Reads a time as etcd's flag of the same name does.
 fn retention(text: &str) -> Result<Duration, humantime::DurationError> {
     let unit = if text.parse::<u64>().is_ok() { "h" } else { "" };
@@ -202,6 +230,7 @@ impl Settings {
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level trace_writes receiver_rate disk_reserve
             buffer_memory insecure auto_compaction_retention history_retention slow_request_time
+            archive archive_key_file archive_keep
         ))
     }
 

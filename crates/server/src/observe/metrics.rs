@@ -15,9 +15,10 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tidemark_core::Failure;
+use tidemark_core::archive::Report;
 use tidemark_core::status::{Role, Status};
 use tidemark_kv::Refusal;
 use tidemark_log::Log;
@@ -109,6 +110,8 @@ pub struct Metrics {
     pub leader_changes: Counter,
     /// Damaged segments and state files found by a read or by the scrub.
     pub corruptions: Counter,
+    /// When the last good backup from this process ended, in seconds since 1970.
+    pub(crate) last_backup: Gauge,
     pub(crate) certificates: CertificateMetrics,
     pub(crate) lease_renewals: Counter,
     pub(crate) calls: CallMetrics,
@@ -128,6 +131,7 @@ impl Metrics {
             elections: Counter::default(),
             leader_changes: Counter::default(),
             corruptions: Counter::default(),
+            last_backup: Gauge::default(),
             certificates: CertificateMetrics::default(),
             lease_renewals: Counter::default(),
             calls: CallMetrics::new(),
@@ -180,6 +184,8 @@ impl Metrics {
         registry.register("elections", "Elections that this node started", self.elections.clone());
         registry.register("leader_changes", "New leaders seen", self.leader_changes.clone());
         registry.register("corruptions", "Damaged files found", self.corruptions.clone());
+        let help = "When the last good backup from this process ended, or 0";
+        registry.register("last_backup_timestamp_seconds", help, self.last_backup.clone());
         let help = "When the first certificate in each file expires";
         registry.register(
             "certificate_expiry_timestamp_seconds",
@@ -325,6 +331,9 @@ impl Collector for StatusGauges {
             let value: u64 = value;
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
+        for (name, help, value) in status.archive.iter().flat_map(archive_gauges) {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
         // These two are labels because a sample is a float, and cannot hold every 64-bit number.
         let help = "Always 1. The label is the id of this node's cluster, or 0 if it has none.";
         let mut family =
@@ -353,6 +362,40 @@ impl Collector for StatusGauges {
         }
         Ok(())
     }
+}
+
+/// Only a node that has an archive has these.
+fn archive_gauges(report: &Report) -> [(&'static str, &'static str, f64); 7] {
+    let is_in_gap = report.gaps.last().is_some_and(|it| it.last_revision.is_none());
+    [
+        ("archive_is_writer", "1 on the member that uploads the entries.", report.is_writer.into()),
+        (
+            "archive_index",
+            "The last entry known to be in the archive.",
+            report.archived_index as f64,
+        ),
+        (
+            "archive_lag_seconds",
+            "For how long the next entry has been waiting.",
+            report.lag_ms as f64 / 1e3,
+        ),
+        ("archive_gaps", "Ranges of revisions that cannot be restored.", report.gaps.len() as f64),
+        (
+            "archive_in_gap",
+            "1 while new revisions cannot be restored, for want of a base.",
+            is_in_gap.into(),
+        ),
+        (
+            "archive_alarm",
+            "1 while something is wrong with the archive.",
+            report.alarm.is_some().into(),
+        ),
+        (
+            "archive_last_base_timestamp_seconds",
+            "When its last base was taken.",
+            report.last_base_at.unwrap_or(0) as f64,
+        ),
+    ]
 }
 
 #[cfg(test)]

@@ -4,6 +4,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use tidemark_core::archive::Report;
 use tidemark_core::first_version::NOTHING_IS_SERVED;
 use tidemark_core::status::{Status, TransferStatus};
 use tidemark_replica::{DiskId, ELECTION_TICKS, Replica, Stall, Waiting};
@@ -52,6 +54,7 @@ pub(crate) struct StatusReporter {
 
 /// The parts of a node, apart from the replica, that its status describes.
 pub(crate) struct StatusSources {
+    pub archive: Arc<Mutex<Option<Report>>>,
     pub store: Arc<Store>,
     pub catch_up: CatchUp,
     pub set_aside: SetAside,
@@ -179,6 +182,9 @@ impl StatusReporter {
         }
 
         self.describe_comparison(replica, &mut status);
+
+        status.archive.clone_from(&self.sources.archive.lock());
+        status.warnings.extend(status.archive.as_ref().and_then(|it| it.alarm.clone()));
 
         let set_aside = self.sources.set_aside.latest();
         status.set_aside_bytes = set_aside.bytes();

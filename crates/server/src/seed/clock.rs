@@ -39,6 +39,19 @@ pub fn check_against_backup(backup: &Path, now: SystemTime) -> Result<(), NodeEr
     Ok(())
 }
 
+/// Nor is an archive restored before the time of its base, which is in milliseconds since 1970.
+pub fn check_against_archive(base_millis: u64, now: SystemTime) -> Result<(), NodeError> {
+    if Duration::from_millis(base_millis)
+        > now.duration_since(UNIX_EPOCH).unwrap_or_default() + DATE_ERROR_MAX
+    {
+        return Err(refused(
+            "this machine's clock is over a day behind the archive's base. The revisions of a restored cluster \
+             begin at the time of day, so set the clock right",
+        ));
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use tidemark_log::{Mode, Position};

@@ -1,6 +1,7 @@
 //! Random seeds, and scenarios. A scenario is a scripted run under the same checks, which must heal
 //! at the end like any other.
 
+mod archive;
 mod batches;
 mod compaction;
 mod decoders;

@@ -43,12 +43,18 @@ impl Kind for GetStatus {
     }
 }
 
+/// Its name has a prefix, so that no role of an older cluster gains the right to read everything by an upgrade.
+const BACKUP_ROLE: &str = "tidemark-backup";
+
 /// Does nothing, and needs root's right for that. A node sends it before a call that is no request.
 #[derive(Clone, PartialEq, Message)]
 pub struct CheckRoot {
     /// Whether the call needs the operator's certificate while users are off.
     #[prost(bool, tag = "1")]
     pub is_for_operators: bool,
+    /// Whether it is a part of a backup, for which a user with the role `tidemark-backup` is as good as root.
+    #[prost(bool, tag = "2")]
+    pub is_for_backups: bool,
 }
 
 impl Kind for CheckRoot {
@@ -57,7 +63,11 @@ impl Kind for CheckRoot {
     type Reply = ();
 
     fn right(&self) -> Right<'_> {
-        if self.is_for_operators { Right::Operator } else { Right::Root }
+        match (self.is_for_backups, self.is_for_operators) {
+            (true, _) => Right::OperatorOr(BACKUP_ROLE),
+            (false, true) => Right::Operator,
+            (false, false) => Right::Root,
+        }
     }
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {

@@ -23,7 +23,9 @@ pub(in crate::api) enum Audience {
     Root,
     /// Likewise. While they are off, only the operator's certificate, if clients have certificates.
     Operators,
-    /// Likewise, and by the word of a majority. A deposed leader may not have heard that users are on.
+    /// Those, and users who have the role for backups.
+    Backups,
+    /// Operators, by the word of a majority. A deposed leader may not have heard that users are on.
     CurrentOperators,
     /// The operator's certificate, or anyone if clients have no certificates. Any empty node can create a cluster and knows no users,
     /// so a seed would gain nothing by asking for one.
@@ -44,7 +46,10 @@ impl Audience {
             return Ok(());
         }
         let needs_majority = self == Self::CurrentOperators && !is_lone_seed(backend);
-        let check = CheckRoot { is_for_operators: self != Self::Root };
+        let check = CheckRoot {
+            is_for_operators: self != Self::Root,
+            is_for_backups: self == Self::Backups,
+        };
         let under = |policy| check_alone(&check, policy, backend, requester);
         let current = async {
             backend.command(requester, Command::CheckRoot(check.clone())).await.map(|((), _)| ())

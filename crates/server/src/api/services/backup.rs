@@ -27,7 +27,7 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(80);
 
 /// Accepts a call once few enough are running, and hands it to the thread that reads files.
 pub(in crate::api) async fn start(service: &Arc<Service>, mut call: Call) {
-    let BackupRequest { local, request, node, cluster_id } =
+    let BackupRequest { local, request, node, cluster_id, is_finished } =
         match call.request().await.and_then(decode::flat) {
             Ok(request) => request,
             Err(why) => return call.fail(&why, &service.metrics),
@@ -39,11 +39,19 @@ pub(in crate::api) async fn start(service: &Arc<Service>, mut call: Call) {
         let outcome = replies.send(&BackupReply { is_misdirected: true, ..Default::default() });
         return replies.end(&outcome);
     }
+    if is_finished {
+        service.metrics.last_backup.set((tidemark_archive::unix_millis() / 1000).cast_signed());
+        return call.answer(&BackupReply::default(), &service.metrics);
+    }
     crate::api::call::audit::note_backup(call.requester());
     let admitted = async {
         let unknown =
             || Failure::Unavailable("use the `tidemark` of this node's release".to_owned());
         let mut request = StateRequest::decode(&request).ok_or_else(unknown)?;
+        if matches!(request, StateRequest::Differences(_)) {
+            // It would make the node refuse keys, and the right to back up is a right to read.
+            return Err(Failure::Invalid("only a member may report differing rows".to_owned()));
+        }
         // A backup ends at its first refusal, and each of its calls needs a permit of its own.
         let permit = timeout(TURN_WAIT_MAX, Arc::clone(&service.backups).acquire_owned()).await;
         let busy = || Failure::Unavailable("this node is sending other backups".to_owned());

@@ -77,6 +77,11 @@ impl Handler {
         Self { audience: Audience::Operators, ..self }
     }
 
+    /// Keeps the method for operators, and for users who may take backups.
+    pub(in crate::api) fn for_backups(self) -> Self {
+        Self { audience: Audience::Backups, ..self }
+    }
+
     /// Keeps the method for those who may create a cluster.
     pub(in crate::api) fn for_founders(self) -> Self {
         Self { audience: Audience::Founders, ..self }

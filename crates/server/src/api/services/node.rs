@@ -22,7 +22,7 @@ pub(in crate::api) fn method(path: &str) -> Option<Handler> {
         }
         own::INIT => Handler::unary_for(init).for_founders().taking_effect(),
         own::BACKUP => {
-            Handler::new(async |service, call| backup::start(&service, call).await).for_operators()
+            Handler::new(async |service, call| backup::start(&service, call).await).for_backups()
         }
         _ => return None,
     })

@@ -30,7 +30,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         _ if mutant == Mutant::AddIgnoresBounds => {
             Some(sales::a_capacity_is_sold_out_and_never_oversold)
         }
-        Area::Deletes | Area::Ledger | Area::Rights | Area::Store => None,
+        Area::Archive | Area::Deletes | Area::Ledger | Area::Rights | Area::Store => None,
         Area::Members => members::scenario_test(mutant),
     }
 }
@@ -38,6 +38,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
 fn is_caught(mutant: Mutant) -> bool {
     let Some(test) = scenario_test(mutant) else {
         let seeds = match mutant.area() {
+            Area::Archive => return super::archive::random_runs_notice(mutant),
             Area::Leases => return super::leases::random_runs_notice(mutant),
             Area::Rights => return rights::model_notices(mutant),
             Area::Deletes => deletes::SEEDS,

@@ -1,0 +1,239 @@
+//! Takes a base, and builds a state from a base and its runs. The store does the work, and this lends it the objects.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_core::archive::{Base, ObjectId};
+use tidemark_kv::link;
+use tidemark_log::{Index, Position};
+use tidemark_store::{
+    Backup, Donors, FetchPlan, Objects, Run, Sink, StateReply, StateRequest, Store, StoreConfig,
+    StoredBackup,
+};
+
+use crate::archive::{Archive, patiently};
+use crate::error::ArchiveError;
+use crate::format::base_object_name;
+use crate::ledger::{Ledger, unix_millis};
+use crate::target::Target;
+
+/// How long a checkpoint may take to become durable on a majority.
+const TIDEMARK_WAIT_MAX: Duration = Duration::from_secs(30);
+const TIDEMARK_POLL: Duration = Duration::from_millis(20);
+
+impl Objects for Archive {
+    fn get(&self, id: &[u8; 32]) -> Result<Bytes, String> {
+        self.object(&base_object_name(ObjectId(*id)), ObjectId(*id)).map_err(|why| why.to_string())
+    }
+}
+
+impl Archive {
+    fn stored(&self, id: ObjectId) -> Result<StoredBackup, ArchiveError> {
+        let name = base_object_name(id);
+        Ok(StoredBackup::decode(&self.object(&name, id)?, Path::new(&name))?)
+    }
+
+    pub(crate) fn objects_of_base(&self, id: ObjectId) -> Result<Vec<ObjectId>, ArchiveError> {
+        Ok(self.stored(id)?.objects().iter().copied().map(ObjectId).collect())
+    }
+
+    /// Fetches the tables of the target's base into `work`, unless that base is the empty state. Its values stay here.
+    pub fn open_base(
+        &self,
+        target: &Target,
+        work: &Path,
+        on_bytes: &mut (dyn FnMut(usize) + Send),
+    ) -> Result<Option<Backup>, ArchiveError> {
+        let Some(id) = target.base.object else { return Ok(None) };
+        let stored = self.stored(id)?;
+        if stored.listing().progress.position.index != target.base.index {
+            return Err(ArchiveError::Damaged(
+                base_object_name(id),
+                "it is of another revision than the manifest says",
+            ));
+        }
+        Ok(Some(stored.open(Arc::new(self.clone()), work, on_bytes)?))
+    }
+
+    /// Takes `store` to the target, from its base or from wherever an earlier call with that base has got.
+    pub fn replay(
+        &self,
+        target: &Target,
+        store: &Store,
+        on_index: &mut dyn FnMut(Index),
+    ) -> Result<(), ArchiveError> {
+        let Base { index: base_index, hash: base_hash, .. } = target.base;
+        let applied = store.progress().position.index;
+        assert!(applied >= base_index, "the base has been restored");
+        let runs = self.read_runs(&target.spans, applied + 1..=target.index).map(|run| {
+            let (span, entries) = run.map_err(|why| why.to_string())?;
+            if crate::verify::contradicts(&entries, base_index, base_hash) {
+                return Err(format!(
+                    "{} is of another history than its base",
+                    crate::format::span_name(&span)
+                ));
+            }
+            Ok(Run { entries, hash: None })
+        });
+        store.replay(runs, target.index, &mut |progress| on_index(progress.position.index))?;
+        Ok(())
+    }
+}
+
+/// One try to add a base.
+pub(crate) struct BaseUpload {
+    pub archive: Archive,
+    pub ledger: Arc<dyn Ledger>,
+    /// Holds the tables, and stands for the values. It is deleted before and after.
+    pub work: PathBuf,
+    pub born: u64,
+    pub is_cancelled: Arc<AtomicBool>,
+    /// The last checkpoint, and what the base would say of it.
+    pub checkpoint: Mutex<Option<Base>>,
+}
+
+impl BaseUpload {
+    /// Uploads what the `earlier` base lacks of a state that has applied `at_least`.
+    pub fn run(
+        self,
+        at_least: Index,
+        earlier: Option<ObjectId>,
+        config: StoreConfig,
+    ) -> Result<Base, ArchiveError> {
+        let unusable = |why: &ArchiveError| tracing::warn!("the new base sends everything: {why}");
+        let earlier = match earlier.map(|id| self.archive.stored(id)) {
+            Some(Err(why @ ArchiveError::Unavailable(_))) => return Err(why),
+            earlier => earlier.and_then(|it| it.inspect_err(unusable).ok()),
+        };
+        // What the new base takes over must still be there.
+        let earlier = match earlier {
+            Some(earlier) => self
+                .archive
+                .check_has_objects(&earlier)?
+                .inspect_err(unusable)
+                .ok()
+                .map(|()| earlier),
+            None => None,
+        };
+        let (this, plan) = (Arc::new(self), FetchPlan { at_least, ..FetchPlan::default() });
+        this.delete_work()?;
+        let stored =
+            Store::back_up_to(&*this, plan, this.clone(), earlier.as_ref(), &this.work, config);
+        let (deleted, stored) = (this.delete_work(), stored?);
+        let base = this.checkpoint.lock().expect("a backup has a checkpoint");
+        assert_eq!(base.index, stored.listing().progress.position.index);
+        let object = this.put(stored.encode().into()).map_err(ArchiveError::Unavailable)?;
+        deleted.map(|()| Base {
+            bytes: stored.listing().bytes(),
+            object: Some(ObjectId(object)),
+            ..base
+        })
+    }
+
+    fn delete_work(&self) -> Result<(), ArchiveError> {
+        match std::fs::remove_dir_all(&self.work) {
+            Err(why) if why.kind() != std::io::ErrorKind::NotFound => {
+                Err(ArchiveError::Refused(format!("cannot delete {}: {why}", self.work.display())))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_may_go_on(&self) -> Result<(), String> {
+        if self.is_cancelled.load(Relaxed) {
+            return Err("it was given up".to_owned());
+        }
+        self.ledger.check_room(&self.work)
+    }
+
+    /// Waits until a checkpoint may be archived, and reads the hash of its last entry while the log has that.
+    ///
+    /// A relaxed node applies entries that a power cut can still undo. Its cluster would then put others in their place.
+    fn describe(&self, position: Position) -> Result<Base, String> {
+        let (index, millis, began) = (position.index, unix_millis(), Instant::now());
+        while self.ledger.standing().is_none_or(|it| it.limit() < index) {
+            if began.elapsed() > TIDEMARK_WAIT_MAX {
+                return Err(format!(
+                    "revision {} is not known to be durable on a majority",
+                    index.0
+                ));
+            }
+            self.check_may_go_on()?;
+            std::thread::sleep(TIDEMARK_POLL);
+        }
+        let entry = self.ledger.entries(index..=index, 0)?.pop();
+        if entry.as_ref().is_some_and(|it| it.term != position.term) {
+            return Err(format!("the cluster has lost revision {}", index.0));
+        }
+        Ok(Base { index, hash: entry.as_ref().map(link::hash_of), millis, bytes: 0, object: None })
+    }
+}
+
+impl Archive {
+    /// The outer error says that the store does not answer, and the inner one names an object that `stored` needs.
+    ///
+    /// A bucket's own rule deletes objects after 30 days. If each base took them over from the one before, none would ever be whole again.
+    fn check_has_objects(
+        &self,
+        stored: &StoredBackup,
+    ) -> Result<Result<(), ArchiveError>, ArchiveError> {
+        let mut names: Vec<_> =
+            stored.objects().iter().map(|it| base_object_name(ObjectId(*it))).collect();
+        names.sort_unstable();
+        let folder_of = |name: &str| name.rsplit_once('/').unwrap_or_default().0.to_owned();
+        for wanted in names.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
+            let mut found = self.bucket.names(&folder_of(&wanted[0]))?;
+            found.sort_unstable();
+            if let Some(missing) = wanted.iter().find(|it| found.binary_search(it).is_err()) {
+                return Ok(Err(ArchiveError::Missing(missing.clone())));
+            }
+        }
+        Ok(Ok(()))
+    }
+}
+
+impl Donors for BaseUpload {
+    fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {
+        // A checkpoint that is not released keeps the node's garbage for a minute.
+        if !matches!(request, StateRequest::Release(..)) {
+            self.check_may_go_on()?;
+        }
+        let reply = self.ledger.ask(donor, request)?;
+        if let StateReply::Checkpoint(listing) = &reply {
+            *self.checkpoint.lock() = Some(self.describe(listing.progress.position)?);
+        }
+        Ok(reply)
+    }
+
+    fn local_checkpoint(&self, id: u64) -> Option<PathBuf> {
+        self.ledger.local_checkpoint(id)
+    }
+
+    fn note_progress(&self, index: Index, left_bytes: u64) {
+        self.ledger.note_progress(index, left_bytes);
+    }
+}
+
+impl Objects for BaseUpload {
+    fn get(&self, id: &[u8; 32]) -> Result<Bytes, String> {
+        self.archive.get(id)
+    }
+}
+
+impl Sink for BaseUpload {
+    fn put(&self, bytes: Bytes) -> Result<[u8; 32], String> {
+        let has_checkpoint = self.checkpoint.lock().is_some();
+        self.ledger.note_base_upload(bytes.len(), has_checkpoint);
+        let id = ObjectId::new(self.born, self.archive.seal.hash(&bytes));
+        let stored = self.archive.seal.encrypt(bytes);
+        let put = || {
+            self.check_may_go_on().map_err(ArchiveError::Refused)?;
+            crate::ledger::put(&self.archive, &*self.ledger, &base_object_name(id), stored.clone())
+        };
+        patiently(put).map(|()| id.0).map_err(|why| why.to_string())
+    }
+}

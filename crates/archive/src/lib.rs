@@ -1,0 +1,37 @@
+//! Reads and writes the archive of a cluster, in a directory or in S3.
+//!
+//! [`tidemark_core::archive`] says what an archive holds, and makes every decision about it. This crate has the bytes and the
+//! requests. All its calls block, so none may be made on a thread of Tokio's.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `writer`, `sweep`, `ledger` | Carry out the actions of an archiver, with the entries and the state of a node. Nothing else here can change an archive |
+//! | `archive`, `runs`, `target`, `verify` | Find a revision or a time, and read the objects that lead to it |
+//! | `base` | Lends the objects to the store, which cuts a state into them and puts it together again |
+//! | `format` | The names and the bytes of the objects |
+//! | `seal` | Hashes and encryption |
+//! | `bucket`, `location` | The directory or the bucket |
+
+mod archive;
+mod base;
+mod bucket;
+mod error;
+mod format;
+mod ledger;
+mod location;
+mod runs;
+mod seal;
+mod sweep;
+mod target;
+#[cfg(test)]
+mod tests;
+mod verify;
+mod writer;
+
+pub use self::archive::Archive;
+pub use self::error::ArchiveError;
+pub use self::ledger::{Ledger, unix_millis};
+pub use self::location::Location;
+pub use self::seal::Seal;
+pub use self::target::{Target, Until, time_of};
+pub use self::writer::{Writer, WriterConfig};

@@ -1,0 +1,174 @@
+//! Turns `--until` into a base and a last entry.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::{Duration, UNIX_EPOCH};
+
+use chrono::DateTime;
+use tidemark_core::archive::{Base, Manifest, Span, Stretch};
+use tidemark_kv::MarkTime;
+use tidemark_log::Index;
+
+use crate::archive::Archive;
+use crate::error::ArchiveError;
+
+/// The last second of the year 9999.
+const MILLIS_MAX: u64 = 253_402_300_799_000;
+/// The clocks of a leader and of the taker of a base may differ by this much.
+const CLOCK_ERROR_MILLIS: u64 = 60_000;
+/// An error names so many of the stretches that can be restored.
+const NAMED_STRETCHES_MAX: usize = 4;
+
+/// A point in a ledger's past.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Until {
+    /// Just after the write with this revision.
+    Revision(u64),
+    /// In milliseconds since 1970, by the leader's clock.
+    Time(u64),
+}
+
+impl FromStr for Until {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let time = || {
+            u64::try_from(DateTime::parse_from_rfc3339(text.trim()).ok()?.timestamp_millis()).ok()
+        };
+        text.trim().parse().ok().map(Self::Revision).or_else(|| time().map(Self::Time)).ok_or_else(|| {
+            "give a revision, or a time with its seconds and its zone, such as 2027-01-10T14:02:00Z or \
+             2027-01-10T15:02:00+01:00"
+                .to_owned()
+        })
+    }
+}
+
+impl fmt::Display for Until {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Revision(revision) => write!(f, "revision {revision}"),
+            Self::Time(millis) => f.write_str(&time_of(millis)),
+        }
+    }
+}
+
+/// Milliseconds since 1970, in the form that `--until` takes.
+pub fn time_of(millis: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(millis.min(MILLIS_MAX)))
+        .to_string()
+}
+
+/// A state that an archive can give.
+#[derive(Clone, Debug)]
+pub struct Target {
+    /// Where it begins.
+    pub base: Base,
+    /// The last entry that it has applied.
+    pub index: Index,
+    /// The spans that follow the base.
+    pub(crate) spans: Vec<Span>,
+}
+
+impl Archive {
+    /// How to get the state as of `until`, or else the last that there is.
+    pub fn target(
+        &self,
+        manifest: &Manifest,
+        until: Option<Until>,
+    ) -> Result<Target, ArchiveError> {
+        let stretches = manifest.stretches();
+        let index = match until {
+            None => stretches.last().map(|it| it.last),
+            Some(Until::Revision(revision)) => Some(Index(revision)),
+            Some(Until::Time(millis)) => {
+                let stretch = stretches
+                    .iter()
+                    .rfind(|it| (it.first_millis..=it.last_millis).contains(&millis));
+                stretch.map(|it| self.index_at(manifest, it, millis)).transpose()?
+            }
+        };
+        let found =
+            index.filter(|it| it.0 > 0).and_then(|index| Some((index, *manifest.base_for(index)?)));
+        let (index, base) = found.ok_or_else(|| not_covered(until, &stretches))?;
+        Ok(Target { base, index, spans: manifest.spans_after(&base).to_vec() })
+    }
+
+    /// The last entry that is known to have been committed by the time `millis`.
+    fn index_at(
+        &self,
+        manifest: &Manifest,
+        stretch: &Stretch,
+        millis: u64,
+    ) -> Result<Index, ArchiveError> {
+        let mut mark = None;
+        self.find_mark(&manifest.spans, stretch, millis, &mut mark)?;
+        let bases = manifest.bases.iter().filter(|it| it.millis <= millis).map(|it| it.index);
+        // Before the first right mark, the nearest may be one of a wrong clock.
+        mark.take_if(|it| it.millis.saturating_add(CLOCK_ERROR_MILLIS) < stretch.first_millis);
+        let known = bases.chain(mark.map(|it| Index(it.through)));
+        Ok(known.filter(|it| (stretch.first..=stretch.last).contains(it)).max().unwrap_or_default())
+    }
+
+    /// Finds the mark whose time is nearest below `millis`.
+    ///
+    /// That is not the last mark below it, since one leader's clock may have been wrong. The marks of a leader that took
+    /// the year for 1970 would bring in writes of any age.
+    fn find_mark(
+        &self,
+        spans: &[Span],
+        stretch: &Stretch,
+        millis: u64,
+        best: &mut Option<MarkTime>,
+    ) -> Result<(), ArchiveError> {
+        let is_within = |it: &&Span| it.last.index > stretch.first && it.first <= stretch.last;
+        let bound = |span: &Span| {
+            let times = span.times.filter(|it| it.earliest <= millis)?;
+            Some((times.latest.min(millis), span.last.index.0))
+        };
+        let mut spans: Vec<_> =
+            spans.iter().filter(is_within).filter_map(|it| Some((bound(it)?, it))).collect();
+        spans.sort_by_key(|(bound, _)| *bound);
+        let rank = |mark: &MarkTime| (mark.millis, mark.through);
+        for (bound, span) in spans.into_iter().rev() {
+            if best.as_ref().is_some_and(|it| rank(it) >= bound) {
+                break;
+            }
+            if span.depth > 0 {
+                self.find_mark(&self.page(span)?, stretch, millis, best)?;
+            } else {
+                let entries = self.run(span)?;
+                let marks =
+                    entries.iter().filter_map(MarkTime::of).filter(|it| it.millis <= millis);
+                *best = marks.chain(best.take()).max_by_key(rank);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn not_covered(until: Option<Until>, stretches: &[Stretch]) -> ArchiveError {
+    let Some(until) = until.filter(|_| !stretches.is_empty()) else {
+        return ArchiveError::Refused(
+            "the archive has nothing to restore yet, since its first base is not whole".to_owned(),
+        );
+    };
+    let is_earlier = |it: &Stretch| match until {
+        Until::Revision(revision) => it.last.0 < revision,
+        Until::Time(millis) => it.last_millis < millis,
+    };
+    let near = stretches.partition_point(is_earlier).saturating_sub(NAMED_STRETCHES_MAX / 2);
+    let describe = |it: &Stretch| {
+        let times = [it.first_millis, it.last_millis].map(time_of);
+        format!("revisions {} to {}, from {} to {}", it.first.0, it.last.0, times[0], times[1])
+    };
+    let named: Vec<_> = stretches[near..].iter().take(NAMED_STRETCHES_MAX).map(describe).collect();
+    let advice = if stretches.iter().all(is_earlier) {
+        ". For all that it has, leave out --until"
+    } else {
+        ""
+    };
+    ArchiveError::Refused(format!(
+        "the archive does not cover {until}. It has {}{advice}",
+        named.join(", and ")
+    ))
+}

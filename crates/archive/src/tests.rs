@@ -1,0 +1,212 @@
+//! An archive in a directory, of a ledger that is only a list of entries. `crates/cli/tests` has real nodes, and S3.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tempfile::TempDir;
+use tidemark_core::archive::{Purpose, Standing};
+use tidemark_kv::testing::{Serial, put};
+use tidemark_kv::{Command, MarkTime, Request};
+use tidemark_log::{Entry, Index};
+use tidemark_store::{Donors, StateReply, StateRequest, StoreConfig};
+
+use crate::format::{manifest_name, span_name};
+use crate::{
+    Archive, ArchiveError, Ledger, Location, Seal, Until, Writer, WriterConfig, unix_millis,
+};
+
+struct Listed(Vec<Entry>);
+
+impl Donors for Listed {
+    fn ask(&self, _: usize, _: &StateRequest) -> Result<StateReply, String> {
+        Err("it has no state".to_owned())
+    }
+}
+
+impl Ledger for Listed {
+    fn standing(&self) -> Option<Standing> {
+        let last = Index(self.0.len() as u64);
+        Some(Standing {
+            cluster_id: 1,
+            member: 1,
+            log_first: Index(1),
+            committed: last,
+            tidemark: last,
+            began_empty: true,
+            ..Standing::default()
+        })
+    }
+
+    /// Runs are short, so that there are pages.
+    fn entries(&self, entries: RangeInclusive<Index>, _: usize) -> Result<Vec<Entry>, String> {
+        Ok(self.0.iter().filter(|it| entries.contains(&it.index)).take(2).cloned().collect())
+    }
+}
+
+/// Archives a put and a mark for each of these times.
+fn archive(times: &[u64], seal: &Seal) -> (TempDir, Archive) {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::upgraded());
+    for &millis in times {
+        model.run(&put("passport", "X1234567")).unwrap();
+        let through = model.next_index().0 - 1;
+        model.run(&Request::Command(Command::MarkTime(MarkTime { millis, through }))).unwrap();
+    }
+    let (location, last) = (Location::Directory(dir.path().to_owned()), model.log.len() as u64);
+    let config = WriterConfig {
+        location: location.clone(),
+        seal: seal.clone(),
+        purpose: Purpose::Continuous,
+        keep: None,
+        work: dir.path().join("work"),
+        run_bytes_max: 1,
+        store: StoreConfig::small(),
+    };
+    Writer::open(config).unwrap().run(Arc::new(Listed(model.log)), |archiver, now| {
+        assert_eq!(archiver.failures(), []);
+        (archiver.report(now).archived_index == last).then_some(())
+    });
+    (dir, Archive::open(&location, seal.clone()).unwrap())
+}
+
+fn faults(archive: &Archive) -> Vec<String> {
+    let mut faults = Vec::new();
+    archive.verify(&archive.manifest().unwrap(), &mut drop, &mut |it| faults.push(it)).unwrap();
+    faults
+}
+
+fn new_seal() -> Seal {
+    Seal::from_text(&Seal::generate()).unwrap()
+}
+
+#[test]
+fn a_time_finds_its_revision_although_one_leader_lived_in_1970_and_one_in_2100() {
+    let start = unix_millis() + 3_600_000;
+    let mut times: Vec<_> = (0..200).map(|it| start + 100 * it).collect();
+    (times[50], times[120]) = (4_102_444_800_000, 5);
+    let (_dir, archive) = archive(&times, &Seal::default());
+    let manifest = archive.manifest().unwrap();
+    assert!(manifest.spans.iter().any(|it| it.depth > 0));
+    let index_at =
+        |millis| archive.target(&manifest, Some(Until::Time(millis))).map(|it| it.index.0);
+    for (mark, millis) in (0..199).zip(times).filter(|(mark, _)| ![50, 120].contains(mark)) {
+        assert_eq!([index_at(millis), index_at(millis + 99)], [Ok(2 * mark + 1), Ok(2 * mark + 1)]);
+    }
+    for outside in [5, start - 1, start + 20_000] {
+        assert!(index_at(outside).unwrap_err().to_string().contains("does not cover"));
+    }
+}
+
+#[test]
+fn until_takes_a_revision_or_a_time_with_its_zone() {
+    let time = Ok(Until::Time(1_799_589_720_500));
+    assert_eq!("17".parse(), Ok(Until::Revision(17)));
+    for text in [
+        "2027-01-10T14:02:00.5Z",
+        "2027-01-10 15:02:00.500+01:00",
+        "2027-01-10t09:02:00.5004-05:00",
+    ] {
+        assert_eq!(text.parse(), time);
+    }
+    for text in ["", "-1", "14:02", "2027-01-10", "2027-01-10T14:02:00", "1969-01-01T00:00:00Z"] {
+        assert!(text.parse::<Until>().unwrap_err().contains("its zone"), "{text}");
+    }
+}
+
+#[test]
+fn each_damaged_missing_or_swapped_object_is_named() {
+    for seal in [Seal::default(), new_seal()] {
+        let (dir, archive) = archive(&[1; 70], &seal);
+        assert_eq!(faults(&archive), [""; 0]);
+        let manifest = archive.manifest().unwrap();
+        let (page, runs) = manifest.spans.split_first().unwrap();
+        let path = |span| dir.path().join(span_name(span));
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (span, round) in [page, &runs[0]].into_iter().cycle().zip(0..100) {
+            let whole = fs::read(path(span)).unwrap();
+            let mut changed = whole.clone();
+            match round / 2 % 4 {
+                0 => changed[rng.usize(..whole.len())] ^= 1 << rng.u8(..8),
+                1 => changed.truncate(rng.usize(..whole.len())),
+                2 => changed.push(0),
+                _ => changed = fs::read(path(&runs[1])).unwrap(),
+            }
+            fs::write(path(span), changed).unwrap();
+            assert!(
+                matches!(&faults(&archive)[..], [fault] if fault.contains(&span_name(span))),
+                "{round}"
+            );
+            fs::write(path(span), whole).unwrap();
+        }
+        runs[..2].iter().for_each(|it| fs::remove_file(path(it)).unwrap());
+        assert!(matches!(&faults(&archive)[..], [_, fault] if fault.ends_with("is missing")));
+
+        let name = |number| dir.path().join(manifest_name(number));
+        fs::copy(name(manifest.number - 1), name(manifest.number + 1)).unwrap();
+        assert!(
+            archive
+                .manifest()
+                .unwrap_err()
+                .to_string()
+                .contains("another manifest under this one's name")
+        );
+    }
+}
+
+fn has_text(dir: &Path, text: &[u8]) -> bool {
+    fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()).any(|path| match fs::read(&path) {
+        Ok(bytes) => bytes.windows(text.len()).any(|it| it == text),
+        Err(_) => has_text(&path, text),
+    })
+}
+
+#[test]
+fn only_the_key_reads_an_encrypted_archive_or_can_add_to_it() {
+    let seal = new_seal();
+    let ((plain, _), (sealed, archive)) = (archive(&[1], &Seal::default()), archive(&[1], &seal));
+    assert!(has_text(plain.path(), b"X1234567") && !has_text(sealed.path(), b"X1234567"));
+    let refusal = |dir: &TempDir, seal| {
+        let archive = Archive::open(&Location::Directory(dir.path().to_owned()), seal).unwrap();
+        archive.manifest().unwrap_err().to_string()
+    };
+    assert!(refusal(&sealed, Seal::default()).contains("the archive is encrypted"));
+    assert!(refusal(&sealed, new_seal()).contains("the wrong key"));
+    assert!(refusal(&plain, seal.clone()).contains("the archive is not encrypted"));
+
+    // Whoever knows the public key can encrypt, but cannot make the hash.
+    let name = manifest_name(archive.manifest().unwrap().number);
+    let forged = seal.encrypt(Bytes::from(fs::read(plain.path().join(&name)).unwrap()));
+    fs::write(sealed.path().join(&name), forged).unwrap();
+    assert_eq!(archive.manifest(), Err(ArchiveError::Damaged(name, "it fails its hash")));
+}
+
+#[test]
+fn a_key_file_works_as_editors_save_it_and_an_error_never_quotes_it() {
+    use age::secrecy::ExposeSecret;
+    #[allow(deprecated, reason = "`age-keygen` makes such keys")]
+    let classic = age::x25519::Identity::generate();
+    let (key, file) =
+        (classic.to_string().expose_secret().to_owned(), tempfile::NamedTempFile::new().unwrap());
+    let read = |bytes: &[u8]| {
+        fs::write(file.path(), bytes).unwrap();
+        Seal::from_file(Some(file.path())).map(|it| it.hash(b"")).map_err(|why| why.to_string())
+    };
+    let (expected, saved) =
+        (read(key.as_bytes()).unwrap(), format!("\u{feff}# created: today\r\n\r\n {key} \r\n"));
+    assert_eq!(read(saved.as_bytes()), Ok(expected));
+    assert_eq!(
+        read(&saved.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>()),
+        Ok(expected)
+    );
+    for (text, cause) in [
+        (String::new(), "one line"),
+        (format!("{key}\n{key}"), "one line"),
+        (key[..60].to_owned(), "cut off"),
+        (classic.to_public().to_string(), "public key"),
+    ] {
+        let why = read(text.as_bytes()).unwrap_err();
+        assert!(why.contains(cause) && !why.contains(&key[20..40]), "{why}");
+    }
+}

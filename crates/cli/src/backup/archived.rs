@@ -1,0 +1,166 @@
+//! A backup that goes to an archive, as one more base. It sends only what the last base there lacks.
+
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, ensure};
+use bytesize::ByteSize;
+use tidemark_archive::{Ledger, Seal, Writer, WriterConfig};
+use tidemark_core::archive::{Archiver, Job, Now, Purpose, Standing};
+use tidemark_core::status::Status;
+use tidemark_log::{Entry, Index};
+use tidemark_store::{Donors, RECONCILED_VERSION, StateReply, StateRequest, StoreConfig};
+use tidemark_task::{errln, outln};
+
+use super::source::{Node, answers, choose};
+use super::{Args, work_dir};
+
+/// The command ends once the store has failed for this long: at its start, and when the base is under way.
+const FIRST_OUTAGE_MAX: Duration = Duration::from_secs(5);
+const OUTAGE_MAX: Duration = Duration::from_mins(2);
+const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+/// It says so if it waits this long for another base to end.
+const WAIT_TO_TELL: Duration = Duration::from_secs(3);
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    ensure!(!args.local, "--local needs a new directory, and no key");
+    ensure!(
+        args.base.is_none() && !args.resume,
+        "--base and --resume are for a new directory. A backup to an archive sends only what is new anyway"
+    );
+    let parent = args.work_dir.clone().unwrap_or_else(std::env::temp_dir);
+    let work = work_dir::create_in(&parent)
+        .with_context(|| format!("cannot write in {}", parent.display()))?;
+    let writer = Writer::open(WriterConfig {
+        location: args.backup.clone(),
+        seal: Seal::from_file(args.archive_key_file.as_deref())?,
+        purpose: Purpose::OneBase,
+        keep: args.archive_keep,
+        work: work.path().join("base"),
+        run_bytes_max: 0,
+        store: StoreConfig::default(),
+    })?;
+    let runtime = Node::runtime()?;
+    let answers = runtime.block_on(answers(&args.endpoints))?;
+    let (client, status) = choose(&answers, false, None)?;
+    ensure!(
+        status.cluster_version >= RECONCILED_VERSION.0,
+        "a backup to an archive needs `tidemark upgrade finish` first"
+    );
+    errln!(
+        "copying from {} of cluster {:x}, at {}",
+        status.name,
+        status.cluster_id,
+        client.address()
+    );
+    let node = Node::new(&args.endpoints, client, status, false, runtime);
+    let chosen = Arc::new(Chosen {
+        node,
+        status: Mutex::new((Instant::now(), status.clone())),
+        uploaded: Mutex::new(0),
+    });
+
+    let (mut has_told, mut sound_at) = (false, Instant::now());
+    let base = writer.run(chosen.clone(), |archiver, now| {
+        if !has_told && now.elapsed >= WAIT_TO_TELL.as_millis() as u64 && archiver.holds_basing() == Some(false) {
+            errln!("another base has been begun there. This one waits for that to end, or to fall silent");
+            has_told = true;
+        }
+        let outage_max = if archiver.is_taking_base() { OUTAGE_MAX } else { FIRST_OUTAGE_MAX };
+        match fault(archiver, now).or_else(|| chosen.silence().map(|why| (why, true))) {
+            None => sound_at = Instant::now(),
+            Some((why, is_final)) if is_final || sound_at.elapsed() >= outage_max => {
+                return Some(archiver.base_in_archive().ok_or_else(|| anyhow!("the backup to {} failed: {why}", args.backup)));
+            }
+            Some(_) => {}
+        }
+        let base = archiver.base_in_archive().filter(|_| archiver.has_tidied_up(now))?;
+        archiver.failures().iter().for_each(|(_, why)| errln!("WARNING: {why}"));
+        Some(Ok(base))
+    })?;
+    chosen.node.finish();
+    chosen.node.report_success();
+    outln!(
+        "{} holds the ledger as of revision {}. It has {}, of which {} bytes were new",
+        args.backup,
+        base.index.0,
+        ByteSize(base.bytes),
+        chosen.uploaded.lock().expect("no thread has panicked")
+    );
+    Ok(())
+}
+
+/// What keeps the base from the archive, and whether waiting is of no use.
+fn fault(archiver: &Archiver, now: Now) -> Option<(String, bool)> {
+    let of = |is_it: fn(&Job) -> bool| {
+        archiver.failures().iter().find(|it| is_it(&it.0)).map(|it| it.1.clone())
+    };
+    let lasting = archiver
+        .refusal(now)
+        .or_else(|| of(|it| *it == Job::Base).filter(|_| archiver.holds_basing() != Some(true)));
+    lasting.map(|why| (why, true)).or_else(|| {
+        of(|it| matches!(it, Job::Look | Job::Hash | Job::Create)).map(|why| (why, false))
+    })
+}
+
+/// The node that the backup is taken from, with its last status and the time of that.
+struct Chosen {
+    node: Node,
+    status: Mutex<(Instant, Status)>,
+    uploaded: Mutex<u64>,
+}
+
+impl Chosen {
+    fn silence(&self) -> Option<String> {
+        let (at, status) = &*self.status.lock().expect("no thread has panicked");
+        (at.elapsed() >= OUTAGE_MAX).then(|| format!("{} no longer answers", status.name))
+    }
+}
+
+impl Ledger for Chosen {
+    fn standing(&self) -> Option<Standing> {
+        let mut last = self.status.lock().expect("no thread has panicked");
+        if last.0.elapsed() >= STATUS_INTERVAL
+            && let Some(status) = self.node.status_now()
+        {
+            *last = (Instant::now(), status);
+        }
+        let status = &last.1;
+        Some(Standing {
+            cluster_id: status.cluster_id,
+            log_first: Index(status.first_index),
+            committed: Index(
+                status.committed_index.min(status.written_index).min(status.applied_index),
+            ),
+            tidemark: Index(status.tidemark_index),
+            ..Standing::default()
+        })
+    }
+
+    fn entries(
+        &self,
+        entries: RangeInclusive<Index>,
+        _bytes_max: usize,
+    ) -> Result<Vec<Entry>, String> {
+        let (first, last) = entries.into_inner();
+        match self.node.ask(0, &StateRequest::Entries { first, last, with_cut_off: false })? {
+            StateReply::Entries(entries) => Ok(entries),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    fn note_base_upload(&self, bytes: usize, _is_after_checkpoint: bool) {
+        *self.uploaded.lock().expect("no thread has panicked") += bytes as u64;
+    }
+}
+
+impl Donors for Chosen {
+    fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {
+        self.node.ask(donor, request)
+    }
+
+    fn note_progress(&self, index: Index, left_bytes: u64) {
+        self.node.note_progress(index, left_bytes);
+    }
+}

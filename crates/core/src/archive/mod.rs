@@ -1,0 +1,31 @@
+//! Decides what goes into the archive, who writes it, and what is deleted from it.
+//!
+//! An archive is a set of immutable objects in a directory or a bucket. A *base* is a backup. A *run* is some
+//! committed entries. The newest [`Manifest`] says which of them count, and the only way to change that is to create
+//! the manifest with the next number, on the condition that it does not exist.
+//!
+//! Every member runs an [`Archiver`] beside its core. They exchange no messages, and see each other only through the
+//! manifest. `tidemark-archive` carries out their [`Action`]s, and so does the simulator.
+//!
+//! | Invariant | The rule that keeps it |
+//! |---|---|
+//! | No power cut can undo an archived entry | [`Standing::limit`] |
+//! | The archive is of one cluster, and between two gaps of one history | `Archiver::is_foreign`, and the [`Anchor`] |
+//! | An object that the newest manifest needs is never deleted | [`Manifest::is_dead_span`], [`Manifest::is_dead_base`] |
+//! | A retained revision can be restored | [`Manifest::prune`] |
+
+mod archiver;
+mod coverage;
+mod io;
+mod lag;
+mod manifest;
+mod proposal;
+mod run;
+#[cfg(test)]
+mod tests;
+
+pub use self::archiver::Archiver;
+pub use self::coverage::{Gap, Stretch};
+pub use self::io::{Action, Event, Job, Now, Purpose, Report, Settings, Standing};
+pub use self::manifest::{Anchor, Base, Basing, Manifest, ObjectId, Page, Span, Times};
+pub use self::run::{decode_run, describe_run, encode_run};

@@ -1,0 +1,151 @@
+//! Seeded tests of the parsers, and of what a manifest covers. The simulator tests the archiver.
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tidemark_kv::testing::{Serial, put};
+use tidemark_kv::{Command, MarkTime, Request, link};
+use tidemark_log::{Entry, Index};
+
+use super::*;
+
+const OBJECT: ObjectId = ObjectId([7; 32]);
+
+/// Linked puts, of which about one in four is followed by a mark whose time is its own index.
+fn history(rng: &mut Rng, puts: usize) -> Vec<Entry> {
+    let mut model = Serial::upgraded();
+    for _ in 0..puts {
+        model.run(&put(rng.u8(..).to_string(), vec![rng.u8(..); rng.usize(..300)])).unwrap();
+        if rng.u8(..4) == 0 {
+            let millis = model.next_index().0;
+            model
+                .run(&Request::Command(Command::MarkTime(MarkTime { millis, through: millis - 1 })))
+                .unwrap();
+        }
+    }
+    let mut before = None;
+    for entry in &mut model.log {
+        entry.payload = link::join(before, Bytes::copy_from_slice(link::split(&entry.payload).1));
+        before = Some(link::hash_of(entry));
+    }
+    model.log
+}
+
+fn base(index: u64, hash: Option<u64>) -> Base {
+    Base { index: Index(index), hash, millis: index, bytes: 1, object: Some(OBJECT) }
+}
+
+/// Has a run for each three entries, and returns the pages too.
+fn manifest_of(entries: &[Entry]) -> (Manifest, Vec<(Span, Page)>) {
+    let (mut manifest, mut pages, mut spans) =
+        (Manifest { number: 1, ..Manifest::default() }, Vec::new(), Vec::new());
+    for run in entries.chunks(3) {
+        spans.extend(manifest.add_run(describe_run(run, OBJECT).unwrap(), 3, |page| {
+            pages.push(page);
+            OBJECT
+        }));
+    }
+    (manifest, spans.into_iter().zip(pages).collect())
+}
+
+fn mangle(rng: &mut Rng, bytes: &[u8]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    for _ in 0..rng.usize(1..4) {
+        let at = rng.usize(..=bytes.len());
+        match rng.u8(..4) {
+            0 => bytes.truncate(at),
+            1 => drop(bytes.splice(at..at, vec![0xff; rng.usize(1..10)])),
+            _ => bytes.get_mut(at).into_iter().for_each(|it| *it ^= 1 << rng.u8(..8)),
+        }
+    }
+    bytes
+}
+
+#[test]
+fn a_run_reads_back_with_its_marks_and_no_other_entries_pass_for_it() {
+    for seed in 0..300 {
+        let mut rng = Rng::with_seed(seed);
+        let entries = history(&mut rng, 12);
+        let (bytes, span) = (encode_run(&entries), describe_run(&entries, OBJECT).unwrap());
+        assert_eq!(decode_run(bytes.clone(), &span).as_ref(), Some(&entries));
+        let last_mark = entries.iter().rfind(|it| MarkTime::of(it).is_some());
+        assert_eq!(span.times.map(|it| it.last), last_mark.map(|it| it.index.0));
+
+        let mut swapped = entries.clone();
+        swapped.swap(3, rng.usize(4..entries.len()));
+        assert_eq!(decode_run(encode_run(&swapped), &span), None);
+        for _ in 0..50 {
+            // Only the object's hash covers the terms and the bodies.
+            let hashes = |it: &[Entry]| it.iter().map(link::hash_of).collect::<Vec<_>>();
+            let read = decode_run(mangle(&mut rng, &bytes).into(), &span);
+            assert!(read.is_none_or(|it| hashes(&it) == hashes(&entries)), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn manifests_and_pages_read_back_and_no_bytes_make_their_reader_panic() {
+    let mut accepted = 0;
+    for seed in 0..200 {
+        let mut rng = Rng::with_seed(seed);
+        let (mut manifest, pages) = manifest_of(&history(&mut rng, 40));
+        (0..3).for_each(|_| manifest.add_base(base(rng.u64(1..60), rng.bool().then_some(1))));
+        assert_eq!(Manifest::decode(&manifest.encode()).as_ref(), Some(&manifest));
+        for _ in 0..200 {
+            let Some(mut read) = Manifest::decode(&mangle(&mut rng, &manifest.encode())) else {
+                continue;
+            };
+            accepted += 1;
+            let (stretches, _) = (read.stretches(), read.gaps());
+            assert!(
+                stretches
+                    .iter()
+                    .all(|it| read.base_for(it.first).and(read.base_for(it.last)).is_some())
+            );
+            read.prune(rng.u64(..60));
+        }
+        for (span, page) in &pages {
+            assert_eq!(Page::decode(&page.encode(), span).as_ref(), Some(page));
+            let read = Page::decode(&mangle(&mut rng, &page.encode()), span);
+            assert!(read.is_none_or(
+                |it| it.0[0].first == span.first && it.0.is_sorted_by(Span::is_followed_by)
+            ));
+            let reversed = Page(page.0.iter().rev().cloned().collect());
+            assert_eq!(Page::decode(&reversed.encode(), span), None);
+        }
+    }
+    assert!(accepted > 1000, "the changes must reach the code behind the parser");
+}
+
+#[test]
+fn a_gap_is_named_and_ends_with_the_next_base() {
+    let entries = history(&mut Rng::with_seed(1), 60);
+    let (mut manifest, _) = manifest_of(&entries[..20]);
+    manifest.add_base(base(5, Some(1)));
+    assert_eq!(manifest.gaps(), []);
+    (manifest.next, manifest.anchor) = (None, None);
+    let open = [Gap { first_revision: 21, last_revision: None }];
+    assert_eq!(manifest.gaps(), open);
+    manifest.add_run(describe_run(&entries[30..60], OBJECT).unwrap(), 3, |_| OBJECT);
+    assert!(manifest.lacks_base() && manifest.gaps() == open);
+
+    manifest.add_base(base(40, Some(1)));
+    assert_eq!(manifest.gaps(), [Gap { first_revision: 21, last_revision: Some(39) }]);
+    let base_for = |index| manifest.base_for(Index(index)).map(|it| it.index.0);
+    assert_eq!(
+        [4, 5, 20, 21, 39, 40, 60, 61].map(base_for),
+        [None, Some(5), Some(5), None, None, Some(40), Some(40), None]
+    );
+}
+
+#[test]
+fn a_backup_that_takes_no_runs_does_not_replace_the_base_before_it() {
+    let (mut manifest, _) = manifest_of(&history(&mut Rng::with_seed(1), 60)[..60]);
+    for it in [base(5, Some(1)), base(10, Some(1)), base(20, None), base(50, Some(1))] {
+        manifest.add_base(it);
+    }
+    manifest.prune(30);
+    assert_eq!(manifest.base_for(Index(31)).map(|it| it.index), Some(Index(10)));
+    assert_eq!((manifest.bases.len(), manifest.pruned_through), (3, Index(10)));
+    manifest.prune(u64::MAX);
+    assert_eq!((manifest.bases.len(), manifest.stretches()[0].last), (1, Index(60)));
+}

@@ -1,0 +1,204 @@
+//! Runs the members' archivers against a store that is slow, loses and repeats requests, and lists late.
+//!
+//! Members pause, restart, lose power and are cut off from the store. Backups come and go. In some runs a clone of the cluster,
+//! or another cluster, has the same URL. After each change of the store, every base is restored as far as the newest manifest promises.
+
+mod store;
+mod world;
+
+use tidemark_core::archive::Manifest;
+use tidemark_log::Index;
+use tidemark_mutant::{Mutant, activate};
+
+use self::store::Object;
+use self::world::{Cluster, KEEP_MILLIS, STEP_MILLIS, World};
+
+const FAULTY_MILLIS: u64 = 150_000;
+/// This is time for a basing to lapse, for a new base to grow old, and for a pruning and a sweep.
+const HEALING_MILLIS: u64 = 3 * KEEP_MILLIS;
+/// A relaxed cluster's tidemark trails by up to so many entries.
+const UNSYNCED_MAX: usize = 12;
+
+fn add_cluster(world: &mut World, cluster: Cluster, members: u64) {
+    world.clusters.push(cluster);
+    for member in 1..=members {
+        let retained_entries = [100, 100, 1000, 100_000][world.rng.usize(..4)];
+        world.add_process(world.clusters.len() - 1, member, retained_entries);
+    }
+}
+
+fn new_cluster(id: u64) -> Cluster {
+    Cluster { id, history: vec![0], tidemark: 0, leader: 1 }
+}
+
+/// Each cluster commits an entry in every other step.
+fn run_for(
+    world: &mut World,
+    millis: u64,
+    mut each_step: impl FnMut(&mut World),
+) -> Result<(), String> {
+    for _ in 0..millis / STEP_MILLIS {
+        for at in 0..world.clusters.len() {
+            if world.rng.bool() {
+                world.commit(at);
+            }
+            let it = &mut world.clusters[at];
+            it.tidemark = it
+                .tidemark
+                .max((it.history.len() - 1).saturating_sub(world.rng.usize(..=UNSYNCED_MAX)));
+        }
+        each_step(world);
+        world.step().map_err(|why| format!("at {} ms: {why}", world.now))?;
+    }
+    Ok(())
+}
+
+fn strike(world: &mut World, members: u64, may_share: bool) {
+    let (victim, until) =
+        (world.rng.usize(..world.processes.len()), world.now + world.rng.u64(..40_000));
+    let mut touched = victim..victim + 1;
+    match world.rng.u8(..20) {
+        0..4 => world.processes[victim].paused_until = until,
+        4..7 => world.processes[victim].cut_off_until = until,
+        7..9 => world.restart(victim),
+        9 => {
+            world.processes.iter_mut().for_each(|it| it.cut_off_until = until);
+            touched = 0..world.processes.len();
+        }
+        10 | 11 => {
+            (world.delay_millis, world.fault_percent) =
+                [(50, 0), (50, 0), (50, 15), (1500, 3)][world.rng.usize(..4)];
+        }
+        12 | 13 => world.clusters[0].leader = world.rng.u64(1..=members),
+        14 | 15 => {
+            let cluster = &mut world.clusters[0];
+            for lost in cluster.history.split_off(cluster.tidemark + 1) {
+                world.entries.get_mut(&lost).unwrap().is_lost = true;
+            }
+            (0..members as usize).for_each(|it| world.restart(it));
+        }
+        16 | 17 => world.add_process(world.rng.clone().usize(..world.clusters.len()), 0, 100),
+        18 if may_share && world.clusters.len() == 1 => {
+            let mut clone = world.clusters[0].clone();
+            clone.history.truncate(clone.tidemark + 1);
+            add_cluster(world, clone, members);
+        }
+        19 if may_share && world.clusters.len() == 1 => add_cluster(world, new_cluster(2), 1),
+        _ => {}
+    }
+    world.processes[touched].iter_mut().for_each(|it| it.sound_since = it.sound_since.max(until));
+}
+
+fn run(seed: u64, mutant: Option<Mutant>) -> Result<World, String> {
+    let _activation = activate(mutant);
+    let (mut world, members) = (World::new(seed), [1, 3, 5][seed as usize % 3]);
+    add_cluster(&mut world, new_cluster(1), members);
+    run_for(&mut world, FAULTY_MILLIS, |world| {
+        if world.rng.u8(..120) == 0 {
+            strike(world, members, seed.is_multiple_of(4));
+        }
+        if (world.delay_millis, world.fault_percent) != (50, 0) {
+            world
+                .processes
+                .iter_mut()
+                .for_each(|it| it.sound_since = it.sound_since.max(world.now));
+        }
+    })?;
+    (world.delay_millis, world.fault_percent) = (50, 0);
+    for it in &mut world.processes {
+        (it.paused_until, it.cut_off_until) = (0, 0);
+        // A backup that has failed would have exited.
+        it.has_ended |= it.member == 0;
+    }
+    run_for(&mut world, HEALING_MILLIS, |_| {})?;
+    check_has_healed(&world).map(|()| world)
+}
+
+/// One cluster has the archive, which is up to date and tidy. The members of any other raise the alarm.
+fn check_has_healed(world: &World) -> Result<(), String> {
+    let manifest = world.store.newest().ok_or("there is no archive")?;
+    let anchor = manifest.anchor.ok_or("the archive has no entries")?;
+    for it in world.processes.iter().filter(|it| !it.has_ended) {
+        let (cluster, report) = (&world.clusters[it.cluster], it.archiver.report(world.clocks()));
+        let is_owner = cluster.history.get(anchor.index.0 as usize) == Some(&anchor.hash);
+        let restorable = manifest.stretches().last().map_or(0, |it| it.last.0 as usize);
+        // With two histories, the writer may be ahead of the other.
+        let may_be_quiet = world.clusters.len() > 1 && !is_owner && report.lag_ms < 10_000;
+        if report.alarm.is_some() == is_owner && !may_be_quiet
+            || is_owner && restorable + 60 < cluster.tidemark
+        {
+            return Err(format!(
+                "member {} of cluster {} ends with {report:?} and {manifest:?}",
+                it.member, it.cluster
+            ));
+        }
+    }
+    let is_stale = |object: &&Object| match object {
+        Object::Run(span, _) | Object::Page(span, _) => {
+            span.times.is_some_and(|it| it.last < FAULTY_MILLIS)
+        }
+        _ => false,
+    };
+    let stale = world.store.objects.values().filter(is_stale).count();
+    if world.store.manifests.len() > 100 || stale > 0 {
+        return Err(format!(
+            "{} manifests and {stale} old runs are left",
+            world.store.manifests.len()
+        ));
+    }
+    Ok(())
+}
+
+pub fn random_runs_notice(mutant: Mutant) -> bool {
+    (0..2000).any(|seed| run(seed, Some(mutant)).is_err())
+}
+
+#[test]
+fn whatever_a_manifest_promises_can_be_restored_and_the_archive_heals() {
+    let seeds = std::env::var("ARCHIVE_SEEDS").map_or(100, |it| it.parse().unwrap());
+    let worlds =
+        (0..seeds).map(|seed| run(seed, None).unwrap_or_else(|why| panic!("seed {seed} {why}")));
+    let reached = |it: World| {
+        [
+            it.gaps > 0,
+            it.clusters.len() > 1,
+            it.store.newest().is_some_and(|it| it.pruned_through.0 > 0),
+        ]
+    };
+    let reached =
+        worlds.map(reached).fold([false; 3], |all, one| [0, 1, 2].map(|it| all[it] | one[it]));
+    assert_eq!(reached, [true; 3], "the runs must have gaps, shared URLs and pruning");
+}
+
+/// Returns the longest time for which the archive has lacked an entry below the tidemark.
+fn longest_lag(world: &mut World, millis: u64) -> u64 {
+    let (mut longest, mut reached_at) = (0, vec![world.now; world.clusters[0].tidemark + 1]);
+    let note = |world: &mut World| {
+        reached_at.resize(world.clusters[0].tidemark + 1, world.now);
+        let next = world.store.newest().and_then(|it: &Manifest| it.next).unwrap_or(Index(1));
+        longest = longest.max(reached_at.get(next.0 as usize).map_or(0, |at| world.now - at));
+    };
+    run_for(world, millis, note).unwrap();
+    longest
+}
+
+/// These are simulated times. A request takes up to 100 ms, and an upload up to 200 ms.
+#[test]
+fn the_archive_lacks_under_a_second_and_a_follower_takes_over_from_a_dead_writer_or_a_leader() {
+    for seed in 0..10 {
+        let mut world = World::new(seed);
+        add_cluster(&mut world, new_cluster(1), 5);
+        run_for(&mut world, 5000, |_| {}).unwrap();
+        let writer = |world: &World| world.store.newest().unwrap().writer;
+        assert!(longest_lag(&mut world, 70_000) < 1000, "seed {seed}");
+
+        world.clusters[0].leader = writer(&world);
+        assert!(longest_lag(&mut world, 10_000) < 1000, "seed {seed}");
+        let dead = writer(&world);
+        assert_ne!(dead, world.clusters[0].leader);
+
+        world.processes[dead as usize - 1].has_ended = true;
+        let lag = longest_lag(&mut world, 10_000);
+        assert!(lag < 4000 && writer(&world) != dead && world.gaps == 0, "seed {seed}: {lag}");
+    }
+}
