@@ -456,11 +456,12 @@ impl SegmentAllocator {
             self.give_up_zeroes(engine)?;
             return Ok(None);
         }
-        self.fill_policy.note_piece(engine.disk.uptime().saturating_sub(now));
+        let took = engine.disk.uptime().saturating_sub(now);
+        self.fill_policy.note_piece(took);
         if spare.prepared() == file_len {
             self.fill_policy.note_filled();
         }
-        Ok(Some(pause))
+        Ok(Some(pause.saturating_sub(took)))
     }
 
     /// Gives back a piece of a segment that was sealed early, and says how long to pause. Freeing

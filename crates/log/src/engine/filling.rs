@@ -4,7 +4,10 @@
 //! An fsync of blocks that were written before is one trip to the disk. In new blocks it also commits
 //! the file system's journal, which makes three or four. Zeroes buy that with twice the bytes, so they
 //! are written just faster than the entries, and not at all on a disk that cannot take both.
-//! See journal/decisions/091-one-trip-for-each-fsync.md.
+//!
+//! Pieces are written one at a time, so a disk's latency limits their rate long before its bandwidth does. Zeroes that
+//! fall behind therefore try larger pieces first, and rest only if those are slow or lose too.
+//! See journal/decisions/091-one-trip-for-each-fsync.md and 422-zeroes-that-keep-up.md.
 
 use std::time::Duration;
 
@@ -18,6 +21,8 @@ pub(super) const PIECE_BYTES_MAX: u64 = 512 << 10;
 /// they took more than the second. So a disk that is quick but busy keeps to small ones.
 const PIECES_COMPARED: u32 = 16;
 const PIECE_TIMES: (Duration, Duration) = (Duration::from_micros(300), Duration::from_micros(750));
+/// Zeroes that have lost a lap double their pieces, unless one already delays a concurrent fsync by so much.
+const HASTY_PIECE_TIME_MAX: Duration = Duration::from_micros(1500);
 /// The zeroes and the entries are compared over this many bytes of zeroes.
 const LAP_BYTES: u64 = 2 << 20;
 /// One stall of the disk can lose two laps, because the entries that waited are then written at once.
@@ -58,12 +63,16 @@ pub(super) struct FillPolicy {
     /// When the present rest may end.
     resting_until: Option<Duration>,
     doublings: u32,
+    /// The further doublings that the zeroes need in order to keep up, until they are ahead again or rest.
+    haste: u32,
+    /// How many pieces this lap has had, and how long they took together.
+    lap_timed: (u32, Duration),
     /// How many pieces of the present size have been timed, and how long they took together.
     timed: (u32, Duration),
 }
 
 impl FillPolicy {
-    /// Returns the pause that follows the next piece, or `None` if no piece should be written now.
+    /// Returns the time from the start of the next piece to that of the one after it, or `None` if no piece should be written now.
     pub fn next_piece(
         &mut self,
         race: Race,
@@ -80,7 +89,7 @@ impl FillPolicy {
             Duration::from_secs_f64(self.piece_bytes() as f64 / bytes_per_second_max as f64);
         if race.zeroes_are_ahead() {
             self.lap_start = None;
-            self.lost_laps = 0;
+            (self.lost_laps, self.haste) = (0, 0);
             let pause_max = if race.is_awaited { PAUSE_MAX_AWAITED } else { PAUSE_MAX };
             self.pause = (self.pause * 2).min(pause_max * (1 << self.doublings)).max(pause_min);
             return Some(self.pause);
@@ -88,7 +97,7 @@ impl FillPolicy {
         self.count_lap(race);
         if self.lost_laps == LOST_LAPS_MAX {
             self.lap_start = None;
-            self.lost_laps = 0;
+            (self.lost_laps, self.haste) = (0, 0);
             self.rest = (self.rest * 4).clamp(REST_MIN, REST_MAX);
             // The members of a cluster lose together. If they tried again together, no majority would be quick.
             let random_share = f64::from(race.spare.salt.0 as u8) / 512.0;
@@ -100,11 +109,15 @@ impl FillPolicy {
     }
 
     pub fn piece_bytes(&self) -> u64 {
-        PIECE_BYTES << self.doublings
+        PIECE_BYTES << (self.doublings + self.haste)
     }
 
     /// Notes how long the disk took for a piece.
     pub fn note_piece(&mut self, time: Duration) {
+        self.lap_timed = (self.lap_timed.0 + 1, self.lap_timed.1 + time);
+        if self.haste > 0 {
+            return;
+        }
         self.timed = (self.timed.0 + 1, self.timed.1 + time);
         if self.timed.0 < PIECES_COMPARED {
             return;
@@ -129,9 +142,16 @@ impl FillPolicy {
                 return;
             }
             let is_lost = race.entries.saturating_sub(start.entries) > zeroes;
-            self.lost_laps = if is_lost { self.lost_laps + 1 } else { 0 };
+            let (pieces, time) = self.lap_timed;
+            let may_grow =
+                self.piece_bytes() < PIECE_BYTES_MAX && time < HASTY_PIECE_TIME_MAX * pieces;
+            match (is_lost, may_grow) {
+                (false, _) => self.lost_laps = 0,
+                (true, true) => self.haste += 1,
+                (true, false) => self.lost_laps += 1,
+            }
         }
-        self.lap_start = Some(race);
+        (self.lap_start, self.lap_timed) = (Some(race), Default::default());
     }
 }
 
@@ -147,6 +167,8 @@ mod tests {
         policy: FillPolicy,
         race: Race,
         now: Duration,
+        /// What each piece takes besides the time for its bytes.
+        latency: Duration,
     }
 
     #[derive(Debug, Default)]
@@ -160,21 +182,29 @@ mod tests {
         fn new() -> Self {
             let spare = SegmentId { number: 1, salt: Salt(0) };
             let race = Race { spare, zeroes: 0, entries: 0, is_awaited: false, has_turn: true };
-            Self { policy: FillPolicy::default(), race, now: Duration::ZERO }
+            Self {
+                policy: FillPolicy::default(),
+                race,
+                now: Duration::ZERO,
+                latency: Duration::ZERO,
+            }
         }
 
         fn load(&mut self, seconds: f64, log_mb_per_s: f64, disk_mb_per_s: f64) -> Totals {
             let (mut totals, end) =
                 (Totals::default(), self.now + Duration::from_secs_f64(seconds));
-            let piece_seconds = PIECE_BYTES as f64 / 1e6 / (disk_mb_per_s - log_mb_per_s);
             while self.now < end {
                 let mut step = Duration::from_millis(1);
                 if self.race.zeroes < SEGMENT
                     && let Some(pause) = self.policy.next_piece(self.race, 1 << 30, self.now)
                 {
-                    step = pause + Duration::from_secs_f64(piece_seconds);
-                    self.race.zeroes += PIECE_BYTES;
-                    totals.zeroes += PIECE_BYTES;
+                    let bytes = self.policy.piece_bytes();
+                    let seconds = bytes as f64 / 1e6 / (disk_mb_per_s - log_mb_per_s);
+                    let took = self.latency + Duration::from_secs_f64(seconds);
+                    self.policy.note_piece(took);
+                    step = pause.max(took);
+                    self.race.zeroes += bytes;
+                    totals.zeroes += bytes;
                 }
                 self.now += step;
                 self.race.entries += (log_mb_per_s * 1e6 * step.as_secs_f64()) as u64;
@@ -205,6 +235,18 @@ mod tests {
         assert!(totals.filled_segments > 60 && totals.unfilled_segments == 0, "{totals:?}");
         run.race.entries += 8 << 20;
         assert_eq!(run.load(10.0, 75.0, 250.0).unfilled_segments, 0);
+    }
+
+    /// In pieces of 128 KiB, this disk takes 150 MB of zeroes a second.
+    #[test]
+    fn a_wide_disk_with_long_trips_gets_every_segment_filled_through_bursts_and_surges() {
+        let mut run = Run { latency: Duration::from_micros(800), ..Run::new() };
+        for (seconds, mb_per_s) in [(0.9, 70.0), (0.1, 210.0), (1.0, 70.0), (2.0, 210.0)].repeat(5)
+        {
+            assert_eq!(run.load(seconds, mb_per_s, 2000.0).unfilled_segments, 0);
+        }
+        run.load(1.0, 70.0, 2000.0);
+        assert_eq!(run.policy.piece_bytes(), PIECE_BYTES, "small pieces delay an fsync least");
     }
 
     #[test]
