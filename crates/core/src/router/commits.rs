@@ -9,9 +9,17 @@ use super::Router;
 /// For about so long after the last forwarded call, the followers go on counting commits.
 const COUNTING_TICKS: u64 = 8 * ELECTION_TICKS;
 
+/// The heads have left the cache while their entries waited for the disks. In this one loop the misses overlap, and
+/// otherwise each would be waited for in turn.
+fn warm_heads(entries: &[Entry]) {
+    let lines = entries.iter().flat_map(|entry| [0, 64, 128].map(|at| entry.payload.get(at)));
+    std::hint::black_box(lines.flatten().fold(0, |seen, byte| seen ^ byte));
+}
+
 impl Router {
     /// Takes the entries that are newly committed up to `through`, as far as they are in memory.
     pub fn handle_committed(&mut self, replica: &Replica, through: Index, entries: Vec<Entry>) {
+        warm_heads(&entries);
         // A new disk answers from its log no more than from its state.
         let searchable = if replica.may_answer() { &entries[..] } else { &[] };
         for (origin, reply) in self.forwards.search(through, searchable) {

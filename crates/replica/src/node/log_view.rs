@@ -21,7 +21,10 @@ pub(crate) struct LogView {
     pub shows_ends_only: bool,
     /// The end of the log, without gaps. It always holds what is not yet written.
     recent: VecDeque<Entry>,
-    recent_bytes: usize,
+    /// For each of those, the weight of all entries that this view has taken up to there. So a run is weighed without a look at it.
+    weights: VecDeque<u64>,
+    /// The same for the last entry that has been evicted.
+    evicted_weight: u64,
     /// The end of the log at the last tick. Entries up to there are checked before they are sent.
     aged_through: Index,
     /// The last recent entry that has failed that check.
@@ -37,7 +40,8 @@ impl LogView {
             terms,
             shows_ends_only: false,
             recent: VecDeque::new(),
-            recent_bytes: 0,
+            weights: VecDeque::new(),
+            evicted_weight: 0,
             aged_through: Index(0),
             corrupt: Cell::default(),
             old: RefCell::default(),
@@ -105,6 +109,23 @@ impl LogView {
         })
     }
 
+    /// The first and the last entry of an append from `from` on, if that is recent and needs no check.
+    fn fresh_ends(&self, from: Index, through: Index, bytes_max: u64) -> Option<[&Entry; 2]> {
+        let first =
+            (from > self.aged_through).then(|| (from.0 - self.first_recent().0) as usize)?;
+        let first_entry = self.recent.get(first)?;
+        let limit = (self.weights[first] - weight(first_entry) as u64).saturating_add(bytes_max);
+        let fitting = self.weights.partition_point(|&it| it <= limit).saturating_sub(1);
+        Some([
+            first_entry,
+            &self.recent[fitting.clamp(first, first + (through.0 - from.0) as usize)],
+        ])
+    }
+
+    fn total_weight(&self) -> u64 {
+        self.weights.back().copied().unwrap_or(self.evicted_weight)
+    }
+
     fn is_corrupt(&self, entry: &Entry) -> bool {
         let (next, hash) = (entry.index + 1, self.hash(entry.index).ok().flatten());
         let hash = hash.or_else(|| link::split(&self.recent(next, next).next()?.payload).0);
@@ -119,7 +140,7 @@ impl LogView {
     pub fn append(&mut self, entry: Entry, hash: u64) {
         self.hashes.append(&entry, hash, self.base() == self.last());
         self.terms.push(entry.position());
-        self.recent_bytes += weight(&entry);
+        self.weights.push_back(self.total_weight() + weight(&entry) as u64);
         self.recent.push_back(entry);
     }
 
@@ -129,9 +150,8 @@ impl LogView {
         if self.corrupt.get() >= from {
             self.corrupt.take();
         }
-        while let Some(entry) = self.recent.pop_back_if(|entry| entry.index >= from) {
-            self.recent_bytes -= weight(&entry);
-        }
+        while self.recent.pop_back_if(|entry| entry.index >= from).is_some() {}
+        self.weights.truncate(self.recent.len());
     }
 
     pub fn truncate_prefix(&mut self, base: Index) {
@@ -141,10 +161,11 @@ impl LogView {
 
     /// Forgets the oldest entries, up to `through`, while more than `bytes_max` are held, or a corrupt one.
     pub fn evict(&mut self, through: Index, bytes_max: usize) {
-        while (self.recent_bytes > bytes_max || self.first_recent() <= self.corrupt.get())
-            && let Some(entry) = self.recent.pop_front_if(|entry| entry.index <= through)
+        while (self.total_weight() - self.evicted_weight > bytes_max as u64
+            || self.first_recent() <= self.corrupt.get())
+            && self.recent.pop_front_if(|entry| entry.index <= through).is_some()
         {
-            self.recent_bytes -= weight(&entry);
+            self.evicted_weight = self.weights.pop_front().expect("each entry has a weight");
         }
     }
 }
@@ -188,6 +209,12 @@ impl raft::Storage for LogView {
         assert!(context.can_async(), "entries are read only to be sent");
         let bytes_max = max_size.into().unwrap_or(u64::MAX);
         if Index(low) >= self.first_recent() {
+            if self.shows_ends_only
+                && let Some(ends) = self.fresh_ends(Index(low), Index(high - 1), bytes_max)
+            {
+                let count = if ends[0].index == ends[1].index { 1 } else { 2 };
+                return Ok(take_fitting(ends.into_iter().take(count), u64::MAX));
+            }
             let mut run = fitting(self.sendable(Index(low), Index(high - 1)), bytes_max).peekable();
             if run.peek().is_none() {
                 Err(StorageError::LogTemporarilyUnavailable.into())
@@ -274,6 +301,29 @@ mod tests {
                 assert_eq!(view.first_recent(), Index(2), "the log has yet to write it");
                 view.evict(Index(3), usize::MAX);
                 assert_eq!((view.first_recent(), sent_from(&view, 3)), (Index(3), Some(vec![3])));
+            }
+        }
+    }
+
+    #[test]
+    fn an_append_has_the_same_ends_whether_or_not_its_entries_are_checked() {
+        let (mut rng, mut view) = (fastrand::Rng::with_seed(1), LogView::new(Terms::default()));
+        view.shows_ends_only = true;
+        for _ in 0..2000 {
+            let (index, payload) = (view.last().index + 1, vec![0; rng.usize(..300)].into());
+            let entry = Entry { index, term: Term(1), kind: 0, payload };
+            view.append(entry.clone(), link::hash_of(&entry));
+            view.evict(index - 1, rng.usize(500..20_000));
+            let low = rng.u64(view.first_recent().0..=index.0);
+            let (high, bytes_max) = (rng.u64(low..=index.0) + 1, rng.u64(..3000));
+            let [fresh, aged] = [Index(0), index].map(|aged_through| {
+                view.aged_through = aged_through;
+                let context = GetEntriesContext::empty(true);
+                raft::Storage::entries(&view, low, high, bytes_max, context).unwrap()
+            });
+            assert_eq!(fresh, aged);
+            if rng.u8(..8) == 0 {
+                view.truncate_suffix(Index(low));
             }
         }
     }

@@ -207,9 +207,12 @@ impl Message {
 
     /// The size of the entries that it carries.
     pub fn payload_bytes(&self) -> usize {
-        let mut bytes = 0;
-        self.for_each_entry(|_, _, payload| bytes += payload.len());
-        bytes
+        let Body::Addressed { content: Content::Raft(raft, _) | Content::Extension(raft), .. } =
+            &*self.0
+        else {
+            return 0;
+        };
+        raft.entries.iter().map(|it| it.data.len()).sum::<usize>() + self.1.payload_bytes()
     }
 
     /// The index of the last entry that it carries, if it has any.

@@ -16,7 +16,13 @@ use crate::protocol::entry::raft_entry;
 pub(crate) struct SharedEntries {
     list: Option<Arc<[Entry]>>,
     /// How many at the front of the list are not in this append.
-    skipped: usize,
+    skipped: u32,
+    /// The size of the others' payloads.
+    bytes: u32,
+}
+
+fn payload_bytes(entries: &[Entry]) -> u32 {
+    entries.iter().map(|entry| entry.payload.len() as u32).sum()
 }
 
 impl SharedEntries {
@@ -39,16 +45,20 @@ impl SharedEntries {
             || self.entries().last().is_none_or(|it| it.index != through)
         {
             self.list = Some(recent(from, through).cloned().collect());
+            self.bytes = payload_bytes(self.entries());
         }
         let skipped = self.entries().len().checked_sub(count);
-        Self {
-            list: self.list.clone(),
-            skipped: skipped.expect("raft-rs has just been shown their ends"),
-        }
+        let skipped = skipped.expect("raft-rs has just been shown their ends");
+        let bytes = self.bytes - payload_bytes(&self.entries()[..skipped]);
+        Self { list: self.list.clone(), skipped: skipped as u32, bytes }
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        self.bytes as usize
     }
 
     pub fn entries(&self) -> &[Entry] {
-        self.list.as_ref().map_or(&[], |list| &list[self.skipped..])
+        self.list.as_ref().map_or(&[], |list| &list[self.skipped as usize..])
     }
 
     /// Undoes [`Self::split_from`], for a host that delivers a message without encoding it.
