@@ -184,7 +184,7 @@ the next number.
 | 287 | [A gate for openraft's network](decisions/287-a-gate-for-openrafts-network.md) | A rebooted member asks the others what it may have forgotten. |
 | 300 | [Under the adapters, a move raises the term](decisions/300-a-move-raises-the-term.md) | The original sees that term, and counts as rebooted. |
 | 350 | [A machine remembers its cluster](decisions/350-a-machine-remembers-its-cluster.md) | A record outside the volume exposes a founder's first snapshot, a test cluster's call and a missing volume. |
-| 351 | [A vouch covers the members that it meets](decisions/351-a-vouch-covers-the-members-that-it-meets.md) | A later one needs a second opinion on the clock. Why the restored relaxed leader is still open. |
+| 351 | [A vouch covers the members that it meets](decisions/351-a-vouch-covers-the-members-that-it-meets.md) | A later one needs a second opinion on the clock. The restored relaxed leader is in 412. |
 | 325 | [A restarted openraft member takes part on probation](decisions/325-a-restarted-openraft-member-is-on-probation.md) | It needs no answer until it meets the term of a move. |
 | 370 | [A seed refuses what it cannot know](decisions/370-a-seed-refuses-what-it-cannot-know.md) | Keys, leases and users are in quarantine until the operator releases them. |
 | 371 | [A successor's revisions count from its lineage's creation](decisions/371-revisions-count-from-the-lineages-creation.md) | They keep to 14 digits for three years. |
@@ -220,7 +220,8 @@ the next number.
 | 360 | [A checkpoint must descend from the state](decisions/360-a-checkpoint-must-descend-from-the-state.md) | Landmarks and rows show a fork that every log has trimmed. |
 | 361 | [A successor proves itself by a secret](decisions/361-a-successor-proves-itself-by-a-secret.md) | Old nodes halt although it has another authority. |
 | 362 | [An empty disk wants a name](decisions/362-an-empty-disk-wants-a-name.md) | It takes a shared certificate only under the name in it. |
-| 363 | [Round samples](decisions/363-round-samples.md) | A few hashes would show a short fork after any absence. The patch is not in yet. |
+| 363 | [Round samples](decisions/363-round-samples.md) | A few hashes show a short fork after any absence. |
+| 412 | [The last losses](decisions/412-the-last-losses.md) | A relaxed leader gives up what only it holds. Round samples are in. What the second recovery would need. |
 
 ## Run logs
 

@@ -1,4 +1,6 @@
-# Round samples would show a short fork, and are not in yet
+# Round samples show a short fork
+
+[Decision 412](412-the-last-losses.md) put them in after all.
 
 [Decision 360](360-a-checkpoint-must-descend-from-the-state.md) called one fork undetectable: it is within a term, lies between two milestones, and has left no row.
 Its argument was that the holder may have stopped at any entry, so the others would have to keep something for every one. That is wrong. The others know where they last saw the holder, and the fork usually begins just there.
@@ -7,7 +9,7 @@ Its argument was that the holder may have stopped at any entry, so the others wo
 |---|---|---|
 | A hash of every entry while a member is away | 27 GB a day at 40,000 writes/s | Complete, and too large |
 | The hashes of the first 1,024 entries that it has missed | 16 KB in every saved vote | Passes the test only because its fork is short. Not built |
-| **Round samples** | About 40 bytes for each bit of an index, and each doubling of an absence | [Built](363-round-samples.patch), and left out |
+| **Round samples** | About 40 bytes for each bit of an index, and each doubling of an absence | Built, and left out |
 | Each member says how far it has *saved* its testimony of another. One that later remembers less was rolled back | A new field on the wire | Needs no hashes, and would cover a holder that was away at the snapshot. Not built |
 
 **Round samples.** Any stretch of indexes has exactly one multiple of its highest power of two. So the others keep the first multiple of each power after the holder's last known commit, and the holder keeps the last of each up to its own.

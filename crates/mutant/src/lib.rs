@@ -99,12 +99,14 @@ static ACTIVE_IN_PROCESS: OnceLock<Mutant> = OnceLock::new();
 
 thread_local! {
     static ACTIVE: Cell<Option<Mutant>> = const { Cell::new(None) };
+    static BESIDE: Cell<Option<Mutant>> = const { Cell::new(None) };
 }
 
 impl Mutant {
     /// Whether this mutant is active on this thread. Code that ships uses [`mutant!`] instead.
     pub fn is_active(self) -> bool {
-        ENABLED && ACTIVE.get().or_else(|| ACTIVE_IN_PROCESS.get().copied()) == Some(self)
+        let active = || ACTIVE.get().or_else(|| ACTIVE_IN_PROCESS.get().copied());
+        ENABLED && [active(), BESIDE.get()].contains(&Some(self))
     }
 }
 
@@ -135,6 +137,15 @@ pub struct Activation {
 pub fn activate(mutant: Option<Mutant>) -> Activation {
     assert!(ENABLED || mutant.is_none(), "{mutant:?} needs a build with `--features mutants`");
     Activation { previous: ACTIVE.replace(mutant), not_send: PhantomData }
+}
+
+/// Runs `test` with `mutant` active beside any other, if they are compiled in. This is for a rule that must do
+/// by itself, although the one that `mutant` breaks would catch the same fault.
+pub fn beside<T>(mutant: Mutant, test: impl FnOnce() -> T) -> T {
+    let previous = BESIDE.replace(Some(mutant));
+    let outcome = test();
+    BESIDE.set(previous);
+    outcome
 }
 
 /// Makes `mutant` active on every thread, until the process ends. This is for code that starts its own threads.

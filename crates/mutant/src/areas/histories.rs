@@ -27,6 +27,10 @@ macro_rules! histories {
             WipeWhenContradicted,
             /// Such a node keeps the uncommitted entries that it has proposed.
             KeepProposalsAfterLostTime,
+            /// A relaxed leader wins an election in doubt with proposals that only it holds.
+            KeepUnsharedProposals,
+            /// Followers that have all lost power go on following their relaxed leader.
+            FollowAlone,
             /// A new process takes entries from a leader that has yet to see its clock.
             AppendBeforeAnswer,
             /// Two entries at one position are taken for the same, whatever their hashes.
@@ -61,6 +65,8 @@ macro_rules! histories {
             SaveOpeningsLate,
             /// A node whose log is empty keeps no hash of its base.
             ForgetHashOfBase,
+            /// No hash outlasts its entry, except in the state.
+            KeepNoRoundSamples,
             /// A node takes a checkpoint from a majority that has led the term of its last commit a second time.
             TrustRepeatedTerm,
             /// A rebooted node serves from its own state once it has caught up with any leader.

@@ -165,6 +165,7 @@ impl LogWriter {
                     cx.request_save(Urgency::Prompt);
                 }
                 cx.identity.history.extend(cx.raft.log().terms(), committed);
+                crate::safety::fork::keep_round_samples(cx);
             }
             cx.request_save(Urgency::Lazy);
         }

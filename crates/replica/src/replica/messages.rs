@@ -165,6 +165,9 @@ impl Replica {
             Verdict::Pending => return,
             Verdict::Forked(position) => return self.handle_fork(from, position),
         }
+        if self.awaits_sure_follower(from, &content) {
+            return;
+        }
         match content {
             Content::Raft(message, doubt) => self.handle_raft(message, doubt, sample),
             Content::Confirm { term, round, is_spare } if may_confirm(&self.cx, term) => {
@@ -196,6 +199,30 @@ impl Replica {
             Content::Extension(entries) => extension::append(&mut self.cx, &entries),
             Content::Confirm { .. } | Content::Confirmed { .. } => {}
         }
+    }
+
+    /// A relaxed node in doubt goes on with the leader from before its loss only beside a follower that has lost nothing.
+    ///
+    /// A sells a slot as entry 10, and a power cut takes that from B and C. A is restored with its memory just as they
+    /// boot, and no clock is left that could expose it. If they followed A, it would give index 10 to another sale. Now
+    /// A needs an election in doubt, which voids that index and reports it.
+    fn awaits_sure_follower(&self, from: DiskId, content: &Content) -> bool {
+        mutant!(FollowAlone => return false);
+        let cx = &self.cx;
+        let leaders_term = match content {
+            Content::Raft(it, _)
+                if matches!(it.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat) =>
+            {
+                Term(it.term)
+            }
+            Content::Confirm { term, .. } => *term,
+            _ => return false,
+        };
+        let mut followers = cx.membership().voters().filter(|it| it.disk != from);
+        cx.is_voter()
+            && cx.identity.doubt.ack_mark().is_some()
+            && Some(leaders_term) <= self.relaxed_start_term
+            && !followers.any(|it| cx.status_of(it).is_some_and(|it| it.ack_mark.is_none()))
     }
 
     fn handle_raft(&mut self, message: RaftMessage, doubt: Doubt, sample: Sample) {

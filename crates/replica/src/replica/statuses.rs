@@ -286,6 +286,7 @@ impl Replica {
         }
         self.verify();
         self.end_doubt_if_caught_up();
+        self.give_up_unshared_proposals();
         is_first
     }
 
@@ -415,6 +416,7 @@ impl Replica {
     /// so it sends no append. If C learned of no commit from the directive, nobody would apply entry 60.
     fn handle_leaders_sample(&mut self, sample: Sample, directive: &LeaderDirective) {
         fork::keep_base(&mut self.cx, sample);
+        fork::keep_leaders(&mut self.cx, sample, directive);
         mutant!(CommitAnySample => { self.handle_commit(sample); });
         if directive.behind.is_some_and(|floor| sample.position.index <= floor.index) {
             self.handle_commit(sample);

@@ -2,7 +2,7 @@
 //! to either, and checkpoints.
 
 use tidemark_kv::fork::Evidence;
-use tidemark_log::{Entry, Index, Notice, Position};
+use tidemark_log::{Entry, Index, Mode, Notice, Position};
 use tidemark_mutant::mutant;
 
 use super::Replica;
@@ -160,6 +160,34 @@ impl Replica {
         let may_remove = self.led_term == Some(self.term()) && !self.cx.has_withdrawn();
         if let Some(from) = self.first_own_proposal().filter(|_| may_remove) {
             self.truncate_tail(from);
+        }
+    }
+
+    /// Before an election in doubt, a relaxed leader gives up the proposals that it has seen no other member hold.
+    ///
+    /// A sells a slot as entry 10, and a power cut takes that from B and C. A is restored with its memory, and gives
+    /// index 10 to another sale. No clock is left that could expose it. If A won with that entry, revision 10 would
+    /// name two sales, and the reported loss would begin after it.
+    ///
+    /// An entry that may be synced on another disk stays, since it may lie below the tidemark.
+    pub(super) fn give_up_unshared_proposals(&mut self) {
+        mutant!(KeepUnsharedProposals => return);
+        let cx = &self.cx;
+        let is_author = cx.mode() == Mode::Relaxed && self.led_term == Some(cx.last().term);
+        let Some(first) = self.first_own_proposal().filter(|_| is_author && self.takes_part())
+        else {
+            return;
+        };
+        let others = cx.membership().voters().filter(|it| it.disk != cx.disk());
+        let Some(statuses) = others.map(|it| cx.status_of(it)).collect::<Option<Vec<_>>>() else {
+            return;
+        };
+        let sure = 1 + statuses.iter().filter(|it| it.ack_mark.is_none()).count();
+        let reached = statuses.iter().map(|it| it.last.max(it.ack_mark.unwrap_or_default())).max();
+        let Some(reached) = reached.filter(|it| *it < cx.last()) else { return };
+        if sure < cx.membership().majority() {
+            let is_of_our_term = reached.term == cx.last().term;
+            self.truncate_tail(if is_of_our_term { first.max(reached.index + 1) } else { first });
         }
     }
 

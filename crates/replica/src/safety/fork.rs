@@ -20,12 +20,13 @@ use crate::node::consensus::RaftRole;
 use crate::node::context::{Context, Urgency};
 use crate::protocol::entry::kind_of;
 use crate::protocol::message::{Content, RaftMessage, position};
-use crate::protocol::status::PeerStatus;
+use crate::protocol::status::{LeaderDirective, PeerStatus};
 use crate::saved::hashes::Sample;
 use crate::saved::membership::Member;
+use crate::saved::round_samples::roundest;
 
-/// How many samples a status has.
-const SAMPLES_MAX: usize = 4;
+/// How many samples a status has: four of the log, and a round one for each bit of an index.
+const SAMPLES_MAX: usize = 4 + u64::BITS as usize;
 /// How many ends of terms it has.
 const TERM_ENDS_MAX: usize = 16;
 
@@ -62,7 +63,45 @@ pub(crate) fn samples_for(cx: &mut Context, to: &Name, floor: Position) -> Vec<S
     let shared = committed.or(theirs.filter(|it| is_at_hand(cx, *it)));
     let mut positions = vec![cx.log().base(), floor, shared.unwrap_or(cx.last()), cx.last()];
     positions.dedup();
-    positions.into_iter().filter_map(|it| cx.sample(it)).collect()
+    let mut samples: Vec<_> = positions.into_iter().filter_map(|it| cx.sample(it)).collect();
+    samples.extend(cx.identity.round_samples.missed_before(floor.index));
+    samples.truncate(SAMPLES_MAX);
+    samples
+}
+
+/// Brings the [round samples](crate::saved::round_samples) up to the commit in the identity.
+///
+/// E has the only copies of 60 sales. The others are restored with their memory, sell those slots again, overwrite
+/// them, and trim their logs. Without a hash from among those entries, E would take their state.
+pub(crate) fn keep_round_samples(cx: &mut Context) {
+    mutant!(KeepNoRoundSamples => return);
+    let (log, identity) = (cx.raft.log(), &mut cx.identity);
+    let seen = identity.witnessed.iter().map(|(disk, it)| (*disk, it.durable_commit));
+    let seen = seen.filter(|(disk, _)| identity.membership.member(*disk).is_some());
+    let sample_at =
+        |index| Some(Sample { position: log.position(index)?, hash: log.hash(index).ok()? });
+    let (base, kept) = (log.base().index, &mut identity.round_samples);
+    let missed = kept.missed_before(base).count();
+    kept.advance((base, identity.committed.index), seen, sample_at);
+    // A log that is trimmed so soon could lose that entry before a lazy save.
+    if kept.missed_before(base).count() > missed {
+        cx.request_save(Urgency::Prompt);
+    }
+}
+
+/// A node that has skipped entries, or has restarted since, keeps the leader's sample of them, if that is committed.
+pub(crate) fn keep_leaders(cx: &mut Context, sample: Sample, directive: &LeaderDirective) {
+    let (index, last) = (sample.position.index, cx.last().index);
+    let is_in_log = cx.log().holds(sample.position) && cx.log().hash(index).is_ok();
+    let is_coming = index > last && directive.behind.is_none();
+    let (is_strict, committed) = (cx.mode() == Mode::Strict, directive.committed);
+    let kept = &mut cx.identity.round_samples;
+    let is_wanted = kept.lacks(index)
+        || (roundest(last, committed) == Some(index) && kept.get(index).is_none());
+    if is_strict && index <= committed && is_wanted && !is_in_log && !is_coming {
+        kept.insert(sample);
+        cx.request_save(Urgency::Prompt);
+    }
 }
 
 /// Where each of the latest terms in this log ends.
@@ -198,7 +237,9 @@ fn judge_vote(cx: &mut Context, voters_last: Sample) -> Verdict {
 
 /// Judges a sample of a member's log that asks nothing of ours.
 fn judge(cx: &mut Context, theirs: Sample) -> Verdict {
-    if has_forgotten_proposal(cx, theirs.position) {
+    let kept = cx.identity.round_samples.get(theirs.position.index);
+    let is_other = |ours: Sample| ours.position == theirs.position && ours.hash != theirs.hash;
+    if has_forgotten_proposal(cx, theirs.position) || theirs.hash.and(kept).is_some_and(is_other) {
         Verdict::Forked(theirs.position)
     } else if is_at_hand(cx, theirs.position) {
         compare(cx, theirs)

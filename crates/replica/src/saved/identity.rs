@@ -22,6 +22,7 @@ use crate::saved::loss::Losses;
 use crate::saved::lost_time::Clocks;
 use crate::saved::membership::Membership;
 use crate::saved::progress::DurableProgress;
+use crate::saved::round_samples::RoundSamples;
 use crate::saved::seed::{Seed, first_unaccounted};
 
 /// What the next boot must do before the node can take part again.
@@ -154,6 +155,9 @@ pub struct Identity {
     /// The base of the log, when that was last empty. Only a strict node keeps it.
     #[serde(default)]
     pub(crate) base: Option<Sample>,
+    /// Hashes of committed entries that may have left its log. Only a strict node keeps them.
+    #[serde(default, skip_serializing_if = "RoundSamples::is_empty")]
+    pub(crate) round_samples: RoundSamples,
     /// An entry that it has held as committed. It is saved within a few seconds, and tells the next
     /// start or a recovery which entries are certain.
     #[serde(default)]
@@ -229,6 +233,7 @@ impl Identity {
             history: History::default(),
             openings: Openings::default(),
             base: None,
+            round_samples: RoundSamples::default(),
             committed: Position::default(),
             committed_before_gap: None,
             contested_at: None,

@@ -12,6 +12,7 @@
 //! | `membership` | Who the members are |
 //! | `progress` | How far along a node is |
 //! | `record` | What the machine remembers outside the disk |
+//! | `round_samples` | The hashes by which a member is compared after its entries are trimmed |
 //! | `secret` | What a recovered cluster proves itself by |
 //! | `seed` | What a recovery hands to a new cluster |
 
@@ -25,5 +26,6 @@ pub(crate) mod lost_time;
 pub(crate) mod membership;
 pub(crate) mod progress;
 pub(crate) mod record;
+pub(crate) mod round_samples;
 pub(crate) mod secret;
 pub(crate) mod seed;

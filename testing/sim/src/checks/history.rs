@@ -40,6 +40,8 @@ pub struct Record {
     /// It never committed in its own cluster, so nobody was told that it had. A seed kept it.
     was_kept_uncommitted: bool,
     pub created_at: Time,
+    /// The machine that proposed it.
+    author: Option<usize>,
     /// The disks to which it was ever written, if only to the page cache.
     written: Vec<DiskId>,
     /// The disks on which it was ever synced and covered by the ack mark.
@@ -70,6 +72,8 @@ pub struct History {
     lost: Vec<Position>,
     /// The losses that any node has reported.
     reported: Vec<Loss>,
+    /// The highest commit that each machine has known.
+    known_commits: BTreeMap<usize, Position>,
     /// The highest tidemark that any node has shown.
     tidemark: Index,
     /// When each machine last suffered something that can lose entries.
@@ -94,6 +98,7 @@ impl History {
             ever_committed: true,
             was_kept_uncommitted: false,
             created_at: 0,
+            author: None,
             written: Vec::new(),
             durable: Vec::new(),
         };
@@ -103,6 +108,7 @@ impl History {
             committed: vec![Position::default()],
             lost: Vec::new(),
             reported: Vec::new(),
+            known_commits: BTreeMap::new(),
             tidemark: Index(0),
             lost_entries_at: BTreeMap::new(),
             memberships: Vec::new(),
@@ -220,6 +226,7 @@ impl History {
             ever_committed: false,
             was_kept_uncommitted: false,
             created_at: now,
+            author: None,
             written: Vec::new(),
             durable: Vec::new(),
         };
@@ -277,6 +284,11 @@ impl History {
         let news: Vec<Loss> = losses.iter().filter(|it| !self.reported.contains(it)).collect();
         self.reported.extend(&news);
         !news.is_empty()
+    }
+
+    pub fn note_known_commit(&mut self, machine: usize, commit: Position) {
+        let known = self.known_commits.entry(machine).or_default();
+        *known = commit.max(*known);
     }
 
     pub fn note_tidemark(&mut self, tidemark: Index) {
@@ -479,7 +491,7 @@ impl History {
     }
 
     /// Relaxed mode may lose an entry only if it was durable on no majority, and every voter
-    /// that held it has since lost power or been damaged.
+    /// that held it has since lost power or been damaged. Its author is excused if it never learned of its commit.
     fn lose_after(&mut self, fork: Position, successor: Position) -> Checked {
         let lost = self.committed.split_off(fork.index.0 as usize + 1);
         let (first, last) = (&self.records[&lost[0]], lost[lost.len() - 1]);
@@ -505,7 +517,9 @@ impl History {
             let machine = number_of(&voter.name);
             let may_have_lost =
                 self.lost_entries_at.get(&machine).is_some_and(|at| *at >= first.created_at);
-            let kept = first.written.contains(&voter.disk) && !may_have_lost;
+            let is_excused =
+                first.author == Some(machine) && self.known_commits.get(&machine) < Some(&lost[0]);
+            let kept = first.written.contains(&voter.disk) && !may_have_lost && !is_excused;
             require!(!kept, Durability, "{what}, though n{machine} never lost the first");
         }
         let is_report = |loss: &Loss| loss.from <= lost[0].index && last.index <= loss.through;

@@ -170,6 +170,7 @@ impl ReplicaChecker<'_> {
         let commit = self
             .history
             .for_machine(process.machine, |it| it.note_commit(replica.committed(), under))?;
+        self.history.note_known_commit(process.machine, replica.committed());
         if commit.displaces_others {
             self.coverage.hit(process.machine, CoverageMark::EntriesLost);
         }
@@ -258,6 +259,7 @@ impl ReplicaChecker<'_> {
             }
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()
+                    || process.applier.has_fetched_diverged_state
                     || self.machines[machine].was_restored
                     || self.machines[machine].fork.is_some()
                     || process.restored_as_leader_of.is_some()

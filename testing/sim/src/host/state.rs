@@ -111,6 +111,8 @@ pub struct Applier {
     fetching: bool,
     /// A checkpoint that has arrived, until the core says whether to install it.
     fetched: Option<State>,
+    /// Whether the last checkpoint that it has fetched differs from the committed entries.
+    pub has_fetched_diverged_state: bool,
     /// What is on its way to the core, in order.
     reports: VecDeque<Input<'static, Caller>>,
 }
@@ -240,6 +242,7 @@ impl World {
             StateWork::Fetched(_, state) => {
                 let evidence = process.applier.state.evidence_against(&state).into();
                 process.core.handle(Input::CheckpointFetched(state.position().index, evidence));
+                process.applier.has_fetched_diverged_state = state.has_diverged;
                 process.applier.fetched = Some(state);
                 return Ok(true);
             }

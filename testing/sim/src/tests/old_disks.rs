@@ -174,15 +174,17 @@ fn a_witness_halts_after_more_terms_than_a_leader_once_remembered() {
 
 #[test]
 pub fn a_witness_halts_beyond_the_terms_that_the_leader_remembers() {
-    witness_returns_after(A_WHILE, 1030, 0).unwrap();
-    if tidemark_mutant::ENABLED {
-        let _activation = tidemark_mutant::activate(Some(Mutant::TrustForgottenTerms));
-        assert_eq!(
-            witness_returns_after(A_WHILE, 1030, 0).unwrap_err().promise,
-            Promise::Durability
-        );
-        CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::TrustForgottenTerms));
-    }
+    tidemark_mutant::beside(Mutant::KeepNoRoundSamples, || {
+        witness_returns_after(A_WHILE, 1030, 0).unwrap();
+        if tidemark_mutant::ENABLED {
+            let _activation = tidemark_mutant::activate(Some(Mutant::TrustForgottenTerms));
+            assert_eq!(
+                witness_returns_after(A_WHILE, 1030, 0).unwrap_err().promise,
+                Promise::Durability
+            );
+            CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::TrustForgottenTerms));
+        }
+    });
 }
 
 #[test]
@@ -380,45 +382,47 @@ fn a_witness_halts_although_the_leader_once_lost_its_record() {
 /// witness's last commit, trim their logs, and restart more often than a disk remembers.
 #[test]
 pub fn a_witness_halts_although_the_others_have_repeated_its_term() {
-    let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
-    catches(Mutant::TrustRepeatedTerm, Promise::Durability, &plan, |world| {
-        let [first, second, witness] = world.come_to_rest::<3>()?;
-        let (old, snapshot) = ([first, second], world.history.last_committed());
-        world.back_up(&old)?;
-        world.call(first, Operation::MoveLeader(world.node(second).identity().disk));
-        world.until("the second leads", |it| it.node(second).may_evaluate())?;
-        world.write(second, 3)?;
-        world.run_for(A_WHILE)?;
-        let sold = world.last(witness);
-        world.isolate(&[witness]);
-        world.run_for(A_WHILE)?;
-        world.roll_back_unspared(&old)?;
-        world.history.forget_after(snapshot);
-        world.calls.forget_revisions();
-        world.votes = VoteChecker::default();
-        world.machines[witness].was_restored = true;
-        // Only the second campaigns, so no term is used up.
-        world
-            .network
-            .drop_if(move |from, _, it| from == first && kind(it) == Some(MessageKind::PreVote));
-        old.iter().try_for_each(|&machine| adopt(world, machine))?;
-        world.run_for(A_WHILE)?;
-        world.write(second, 60)?;
-        assert_eq!(world.node(second).term(), sold.term);
-        for _ in 0..34 {
-            world.restart(&old, Stop::Kill, &[])?;
-            world.until("it leads again", |it| it.node(second).may_evaluate())?;
-        }
-        world.network.remove_filter();
-        world.write(second, 60)?;
-        world.run_for(A_WHILE)?;
-        assert!(world.node(second).progress().trimmed > sold.index);
-        world.isolate_only(&[]);
-        world.run_for(2 * A_WHILE)?;
-        let has_halted = world.node(witness).identity().halt.is_some();
-        require!(has_halted, Durability, "the witness gives up the only copy in silence");
-        require!(world.last(witness) == sold, Durability, "the witness has given up its log");
-        Ok(())
+    tidemark_mutant::beside(Mutant::KeepNoRoundSamples, || {
+        let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
+        catches(Mutant::TrustRepeatedTerm, Promise::Durability, &plan, |world| {
+            let [first, second, witness] = world.come_to_rest::<3>()?;
+            let (old, snapshot) = ([first, second], world.history.last_committed());
+            world.back_up(&old)?;
+            world.call(first, Operation::MoveLeader(world.node(second).identity().disk));
+            world.until("the second leads", |it| it.node(second).may_evaluate())?;
+            world.write(second, 3)?;
+            world.run_for(A_WHILE)?;
+            let sold = world.last(witness);
+            world.isolate(&[witness]);
+            world.run_for(A_WHILE)?;
+            world.roll_back_unspared(&old)?;
+            world.history.forget_after(snapshot);
+            world.calls.forget_revisions();
+            world.votes = VoteChecker::default();
+            world.machines[witness].was_restored = true;
+            // Only the second campaigns, so no term is used up.
+            world.network.drop_if(move |from, _, it| {
+                from == first && kind(it) == Some(MessageKind::PreVote)
+            });
+            old.iter().try_for_each(|&machine| adopt(world, machine))?;
+            world.run_for(A_WHILE)?;
+            world.write(second, 60)?;
+            assert_eq!(world.node(second).term(), sold.term);
+            for _ in 0..34 {
+                world.restart(&old, Stop::Kill, &[])?;
+                world.until("it leads again", |it| it.node(second).may_evaluate())?;
+            }
+            world.network.remove_filter();
+            world.write(second, 60)?;
+            world.run_for(A_WHILE)?;
+            assert!(world.node(second).progress().trimmed > sold.index);
+            world.isolate_only(&[]);
+            world.run_for(2 * A_WHILE)?;
+            let has_halted = world.node(witness).identity().halt.is_some();
+            require!(has_halted, Durability, "the witness gives up the only copy in silence");
+            require!(world.last(witness) == sold, Durability, "the witness has given up its log");
+            Ok(())
+        });
     });
 }
 

@@ -11,7 +11,7 @@ use tidemark_log::{Index, Position};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{ELECTION_TICKS, Message, MessageKind, Waiting};
 
-use super::doubt::catches;
+use super::doubt::{catches, lazy};
 use super::scenario::{A_WHILE, Scenario, heals, is_append};
 use crate::agenda::{SECOND, TICK};
 use crate::clients::RequestKind;
@@ -190,6 +190,26 @@ pub fn restore_leader_and_write(world: &mut World, leader: usize, images: &mut W
         world.request(leader, RequestKind::Put);
     }
     Ok(())
+}
+
+/// No clock is left to expose the leader. It must report the loss, whether or not it has proposed anything since.
+#[test]
+pub fn a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_took() {
+    fn run(world: &mut World, proposes: bool) -> Checked {
+        world.may_fork_spread = true;
+        let (all @ [leader, others @ ..], mut images) = world.rest_and_take_images::<3>()?;
+        world.write(leader, 1)?;
+        world.switch_off(&all)?;
+        if proposes {
+            restore_leader_and_write(world, leader, &mut images)?;
+        } else {
+            world.restore(leader, &mut images)?;
+        }
+        world.restart(&others, Stop::PowerLoss, &[])?;
+        world.run_for(2 * A_WHILE)
+    }
+    catches(Mutant::KeepUnsharedProposals, Promise::OneHistory, &lazy(3), |world| run(world, true));
+    catches(Mutant::FollowAlone, Promise::Linearizability, &lazy(3), |world| run(world, false));
 }
 
 #[test]

@@ -385,7 +385,7 @@ fn random_runs_with_late_acknowledgements_keep_every_promise() {
 
 /// The leader sees just what it would if it had been restored with its memory, and this write took the index of a lost one.
 #[test]
-fn a_relaxed_leader_keeps_a_write_that_only_its_followers_knew_to_be_committed() {
+fn a_relaxed_leader_keeps_or_reports_a_write_that_only_its_followers_knew_to_be_committed() {
     heals(&super::doubt::lazy(3), |world| {
         let [leader, followers @ ..] = world.come_to_rest::<3>()?;
         write_behind_the_leaders_back(world, leader, followers[0])?;
@@ -393,7 +393,10 @@ fn a_relaxed_leader_keeps_a_write_that_only_its_followers_knew_to_be_committed()
         world.restart(&followers, Stop::PowerLoss, &[])?;
         world.network.remove_filter();
         world.await_service(followers[0])?;
-        require!(world.history.is_committed(acknowledged), Durability, "it was given up");
+        let is_reported =
+            world.node(leader).identity().losses.covering(acknowledged.index).is_some();
+        let is_kept = world.history.is_committed(acknowledged);
+        require!(is_kept || is_reported, Voids, "it was given up, and is not reported");
         Ok(())
     });
 }

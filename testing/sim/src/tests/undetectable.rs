@@ -8,9 +8,7 @@ use tidemark_log::Mode::Strict;
 use tidemark_log::{Entry, Index};
 use tidemark_replica::{InitRequest, InitToken};
 
-use super::doubt::lazy;
 use super::machines::grow_from_one;
-use super::restores::restore_leader_and_write;
 use super::scenario::{A_WHILE, heals};
 use crate::agenda::{TICK, Time};
 use crate::clients::RequestKind;
@@ -234,21 +232,4 @@ fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
         world.run_for(3 * A_WHILE)
     };
     (0..12).try_for_each(run).unwrap();
-}
-
-/// An open bug, since the election could give that entry up and report it.
-/// All see the same if the leader was only paused, and the second write was its first. The followers may then have
-/// acknowledged that one, as in `a_relaxed_leader_keeps_a_write_that_only_its_followers_knew_to_be_committed`.
-#[test]
-#[should_panic(expected = "have committed")]
-fn a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_took() {
-    heals(&lazy(3), |world| {
-        world.may_fork_spread = true;
-        let (all @ [leader, others @ ..], mut images) = world.rest_and_take_images::<3>()?;
-        world.write(leader, 1)?;
-        world.switch_off(&all)?;
-        restore_leader_and_write(world, leader, &mut images)?;
-        world.restart(&others, Stop::PowerLoss, &[])?;
-        world.run_for(2 * A_WHILE)
-    });
 }

@@ -174,24 +174,58 @@ pub fn a_witness_with_an_empty_log_notices_a_fork_within_its_term() {
 /// The witness follows the live log while it fetches, so only its state still has the first sales.
 #[test]
 pub fn a_witness_notices_a_trimmed_fork_by_the_rows_that_it_has_left() {
-    catches(Mutant::IgnoreContradictedRows, Promise::Durability, &trimming(), |world| {
-        let (witness, last) = fork_within_term(world, Some(1))?;
-        world.run_for(2 * A_WHILE)?;
-        let stored = world.disks[witness].snapshot.position();
-        require!(stored == last, Durability, "the witness has taken the others' state");
-        let has_halted = world.node(witness).identity().halt.is_some();
-        require!(has_halted, Durability, "the witness has the only copies, and tells nobody");
-        Ok(())
+    tidemark_mutant::beside(Mutant::KeepNoRoundSamples, || {
+        catches(Mutant::IgnoreContradictedRows, Promise::Durability, &trimming(), |world| {
+            let (witness, last) = fork_within_term(world, Some(1))?;
+            world.run_for(2 * A_WHILE)?;
+            let stored = world.disks[witness].snapshot.position();
+            require!(stored == last, Durability, "the witness has taken the others' state");
+            let has_halted = world.node(witness).identity().halt.is_some();
+            require!(has_halted, Durability, "the witness has the only copies, and tells nobody");
+            Ok(())
+        });
     });
 }
 
-/// A known issue. The fork is between two milestones, and has left no row.
+/// The fork is between two milestones, and has left no row.
 #[test]
-#[should_panic(expected = "the witness has taken the others' entries")]
-fn a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed() {
-    heals(&trimming(), |world| {
+pub fn a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed() {
+    catches(Mutant::KeepNoRoundSamples, Promise::Durability, &trimming(), |world| {
         let (witness, last) = fork_within_term(world, Some(world.plan.keys))?;
         require_halted_at(world, witness, last)
+    });
+}
+
+/// A known issue. The others keep their samples from where they last saw the witness, which is long before the fork.
+#[test]
+#[should_panic(expected = "the witness has taken the others' entries")]
+fn a_witness_that_was_away_at_the_snapshot_notices_a_short_fork() {
+    heals(&trimming(), |world| {
+        let ([first, second, witness], mut images) = world.rest_and_take_images::<3>()?;
+        for world in [&mut *world, &mut images] {
+            world.isolate(&[witness]);
+            world.write(first, 64)?;
+            world.run_for(A_WHILE)?;
+        }
+        let (old, snapshot) = ([second, first], world.history.last_committed());
+        world.write(first, 3)?;
+        world.isolate_only(&[]);
+        world.catch_up()?;
+        world.run_for(A_WHILE)?;
+        let sold = world.last(witness);
+        world.isolate(&[witness]);
+        world.restart(&[witness], Stop::Kill, &[])?;
+
+        world.switch_off(&old)?;
+        world.run_for(A_WHILE)?;
+        world.restore_together(&old, &mut images);
+        forget_after(world, snapshot, witness);
+        world.write(first, 120)?;
+        world.network.drop_if(move |from, _, it| from == second && is(MessageKind::PreVote, it));
+        outlive_testimony(world, old)?;
+        world.network.remove_filter();
+        world.isolate_only(&[]);
+        require_halted_at(world, witness, sold)
     });
 }
 
@@ -255,30 +289,32 @@ pub fn a_witness_that_has_lost_its_log_halts_although_the_others_have_repeated_i
 /// It restarts its log in a term whose first entry it has never held, and is killed soon afterwards.
 #[test]
 pub fn a_witness_that_is_killed_just_after_a_checkpoint_knows_who_opened_its_term() {
-    catches(Mutant::SaveOpeningsLate, Promise::Durability, &trimming(), |world| {
-        let [first, second, witness] = world.come_to_rest::<3>()?;
-        let (old, snapshot) = ([first, second], world.history.last_committed());
-        world.back_up(&old)?;
-        world.isolate(&[witness]);
-        world.call(first, Operation::MoveLeader(world.node(second).identity().disk));
-        world.until("the second leads", |it| it.node(second).may_evaluate())?;
-        world.write(second, 60)?;
-        world.run_for(A_WHILE)?;
-        let sold = take_checkpoint_and_leave(world, second, witness)?;
-        world.run_for(2 * TICK)?;
-        world.restart(&[witness], Stop::Kill, &[])?;
-        world.run_for(A_WHILE)?;
+    tidemark_mutant::beside(Mutant::KeepNoRoundSamples, || {
+        catches(Mutant::SaveOpeningsLate, Promise::Durability, &trimming(), |world| {
+            let [first, second, witness] = world.come_to_rest::<3>()?;
+            let (old, snapshot) = ([first, second], world.history.last_committed());
+            world.back_up(&old)?;
+            world.isolate(&[witness]);
+            world.call(first, Operation::MoveLeader(world.node(second).identity().disk));
+            world.until("the second leads", |it| it.node(second).may_evaluate())?;
+            world.write(second, 60)?;
+            world.run_for(A_WHILE)?;
+            let sold = take_checkpoint_and_leave(world, second, witness)?;
+            world.run_for(2 * TICK)?;
+            world.restart(&[witness], Stop::Kill, &[])?;
+            world.run_for(A_WHILE)?;
 
-        roll_back_apart(world, old, witness)?;
-        forget_after(world, snapshot, witness);
-        elect_second(world, old)?;
-        world.write(second, 120)?;
-        assert_eq!(world.node(second).term(), sold.term);
-        outlive_testimony(world, old)?;
-        assert!(world.node(second).progress().trimmed > sold.index);
-        world.network.remove_filter();
-        world.isolate_only(&[]);
-        require_halted_at(world, witness, sold)
+            roll_back_apart(world, old, witness)?;
+            forget_after(world, snapshot, witness);
+            elect_second(world, old)?;
+            world.write(second, 120)?;
+            assert_eq!(world.node(second).term(), sold.term);
+            outlive_testimony(world, old)?;
+            assert!(world.node(second).progress().trimmed > sold.index);
+            world.network.remove_filter();
+            world.isolate_only(&[]);
+            require_halted_at(world, witness, sold)
+        });
     });
 }
 

@@ -77,7 +77,9 @@ impl History {
             let is_hidden = it.fork.as_ref().is_some_and(|fork| fork.hidden.contains_key(&at));
             let mixes = is_hidden && !may_fork && !it.records.contains_key(&at);
             require!(!mixes, OneHistory, "n{machine} mixes the sides of a fork at {}", At(at));
-            it.note_entry(parent, entry, now)
+            it.note_entry(parent, entry, now)?;
+            it.records.entry(at).and_modify(|record| _ = record.author.get_or_insert(machine));
+            Ok(())
         })
     }
 
