@@ -1,0 +1,50 @@
+# Where the time goes
+
+The main job is one request, so each table follows single writes through five strict nodes. They share one 32-core VM with the load and the emulated fast disks, and nothing else ran there.
+That is the full size of the state, but not five machines. Times are p50 / p99 in ms, and each cell is from one run.
+
+```sh
+scripts/profile-nodes --after 30 -- tidemark-perf scenario steady --keys 1.2e9 --nodes 5 --seconds 20 \
+  --load '--warm-up 25' --serve '--memory-limit 4GiB --trace-writes 256'
+scripts/merge-traces --one-clock --skip 25 n1=out/scenario/steady/cluster1-n1.log ...
+```
+
+**The limit** is the measured floor: the time until three of five bare processes have synced a write, plus an empty gRPC call, at the same rate and on the same disks. It has one fsync, and the promise needs two, so we add the 0.3 ms of a second.
+On a large state we also add one read of a row, which is 0.08 ms. With five nodes, half of them is the third, and 90% is the last. A commit needs the third, so the long tail after it delays only that node's own clients.
+
+## Before the redesigns, at `9bc3e6c8`
+
+| | 2 TB, 40,000/s | 12 million keys, 40,000/s | Empty, 40,000/s | Empty, 100,000/s |
+|---|---|---|---|---|
+| **A write** | **22.5 / 79** | 5.4 / 12.8 | 2.5 / 7.8 | 187, and 11% refused |
+| The limit | 1.1 / 1.8 | 1.1 / 1.8 | 1.0 / 1.7 | 1.2 / 3.5 |
+| Stolen by the host, s | 0.7 | 26 | 5.6 | 36 |
+| *Stages of a write through a follower* | | | | |
+| Until forwarded | 0.6 / 7.3 | 0.1 / 1.0 | 0.04 / 0.3 | 5.9 / 663 |
+| To the leader and back | 4.9 / 20 | 0.8 / 3.7 | 0.3 / 1.1 | 5.8 / 18 |
+| The leader's queue, and reading rows | 5.6 / 20 | 0.7 / 3.2 | 0.2 / 0.8 | 125 / 192 |
+| Until written | 2.0 / 15 | 0.6 / 3.0 | 0.4 / 3.5 | 1.4 / 8.9 |
+| Two fsyncs | 1.5 / 11 | 1.1 / 3.4 | 0.8 / 4.8 | 6.2 / 18 |
+| The others' acknowledgements | 2.3 / 16 | 0.4 / 2.9 | 0.2 / 1.3 | 1.3 / 13 |
+| *From the ordering, until the third node; the last* | | | | |
+| Has received it | 2.7 / 11; 7.1 / 28 | 0.6 / 2.4; 1.3 / 5.4 | 0.2 / 0.8; 0.4 / 1.3 | 3.6 / 14; 6.2 / 24 |
+| Has written it | 4.7 / 20; 11 / 46 | 1.2 / 3.5; 2.3 / 8.2 | 0.6 / 3.5; 0.9 / 4.5 | 5.1 / 15; 8.5 / 35 |
+| Has synced it | 6.3 / 27; 13 / 56 | 2.3 / 5.8; 3.7 / 10 | 1.4 / 6.4; 1.8 / 7.8 | 12 / 25; 17 / 44 |
+| Knows of its commit | 10 / 39; 15 / 51 | 3.0 / 6.6; 3.8 / 9.4 | 1.7 / 6.7; 1.8 / 6.9 | 16 / 30; 18 / 40 |
+| The node that most often synced last | 32% | 30% | 24% | 27% |
+| *Mean threads that run, wait for a core, wait for the disk* | | | | |
+| The leader | 6.2, 17.0, 12.9 † | 4.8, 3.0, 1.9 | 4.5, 0.4, 1.2 | 4.4, 3.9, 1.0 |
+| A follower | 1.7, 4.5, 3.7 † | 2.6, 1.3, 1.9 | 2.6, 0.5, 1.0 | 2.6, 1.9, 1.1 |
+| *% of the running time: sending, files, waking, computing* | | | | |
+| The leader | 3, 20, 9, 68 † | 11, 7, 19, 63 | 15, 4, 18, 63 | 11, 4, 15, 70 |
+| A follower | 7, 17, 13, 63 † | 15, 13, 12, 61 | 19, 8, 16, 57 | 11, 6, 15, 68 |
+
+† From a second run, from which the host stole 27 s. Its median was 352 ms, and it refused 11%. "Computing" includes polling in user space. An idle thread of the leader that was counted as waiting for the disk has been taken out.
+
+**Why the last were last.** No node was slow by itself: the most frequent of four followers was last for a quarter to a third of the entries. At 2 TB every stage is about ten times slower, even the way to the leader and back, which reads nothing.
+The threads wait for a core. The nodes run on only 13 cores, but the emulated disks take most of the rest. The leader's 32 readers alone run on 4.1 cores and wait for 11.5.
+
+At 100,000/s the writes queue before the leader's window, and its driver takes 7.9 µs for each. On an empty store at 40,000/s the drivers and the clients' threads poll all the time, and the two fsyncs and the wait behind them are half of a write.
+
+**What follows.** At 2 TB the machines are busy, so give them less to do: cheaper lookups and fewer threads. At high rates they wait for the leader, so order batches and size the window by time.
+Offered 130,000 and 160,000 writes/s, the cluster served 122,000 and 113,000.
