@@ -81,7 +81,9 @@ impl RoundSamples {
         let kept: Vec<_> = wanted.filter_map(|it| self.get(it).or_else(|| sample_at(it))).collect();
         // A leader may have given us a later one.
         self.samples = self.samples.split_off(&(committed + 1));
-        kept.into_iter().for_each(|it| self.insert(it));
+        for sample in kept {
+            self.insert(sample);
+        }
     }
 }
 
