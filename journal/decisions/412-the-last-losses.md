@@ -14,6 +14,8 @@
 We guessed that this was enough, since a real leader steps down long before its followers have booted. The simulator boots them at once. They followed the old leader, took its new entry, and one of them won with it.
 Without any new entry the leader simply went on in its term, and reported nothing. So a follower in doubt now needs a second follower that has lost nothing, or else an election. The mutants are `KeepUnsharedProposals` and `FollowAlone`.
 
+A random seed then showed a write done twice. The leader took its dropped entry for one that had never committed, and routed the call again. Such a call now ends as unknown (`RepeatGivenUpProposals`).
+
 **Cost.** A write is lost that used to survive, if every follower loses power between answering its client and the leader's hearing of that. It is reported, and within relaxed mode's bound.
 The simulator's check required that every holder of a lost entry had lost power. It now excuses the author, if that never learned of the commit.
 

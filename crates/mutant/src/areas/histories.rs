@@ -31,6 +31,8 @@ macro_rules! histories {
             KeepUnsharedProposals,
             /// Followers that have all lost power go on following their relaxed leader.
             FollowAlone,
+            /// Such a leader does a write again whose entry it has given up.
+            RepeatGivenUpProposals,
             /// A new process takes entries from a leader that has yet to see its clock.
             AppendBeforeAnswer,
             /// Two entries at one position are taken for the same, whatever their hashes.

@@ -71,6 +71,8 @@ pub struct Replica {
     leadership: Option<Leadership>,
     /// The last term that this process has led.
     led_term: Option<Term>,
+    /// The last term of which it has given up proposals that a power cut took from all others.
+    gave_up_in: Term,
     /// The term in which this process has started, if it is relaxed.
     relaxed_start_term: Option<Term>,
     /// How long a read for a follower may last before this node hands over. It doubles each time, or
@@ -123,6 +125,7 @@ impl Replica {
             asks_for_shares: false,
             leadership: None,
             led_term: None,
+            gave_up_in: Term(0),
             relaxed_start_term: (cx.mode() == tidemark_log::Mode::Relaxed).then_some(term),
             read_ticks_max: STUCK_TICKS,
             gave_way_for: None,

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tidemark_kv::kind::Kind;
 use tidemark_log::{Index, Position};
+use tidemark_mutant::mutant;
 
 use super::Replica;
 use crate::agreement::replication::{self};
@@ -62,8 +63,14 @@ impl Replica {
     }
 
     /// What became of the entry at `position`.
+    ///
+    /// A proposal that this node has [given up](Self::give_up_unshared_proposals) may have committed among the followers,
+    /// and been shown to clients. If it counted as overwritten, its write would be done again.
     pub fn commit_status(&self, position: Position) -> CommitStatus {
-        self.cx.raft.commit_status(position)
+        let status = self.cx.raft.commit_status(position);
+        mutant!(RepeatGivenUpProposals => return status);
+        let may_be_lost = status == CommitStatus::Overwritten && position.term <= self.gave_up_in;
+        if may_be_lost { CommitStatus::Unknown } else { status }
     }
 
     /// Whether the change of membership at `position`, which is committed, outlasts this node.

@@ -186,7 +186,8 @@ impl Replica {
         let reached = statuses.iter().map(|it| it.last.max(it.ack_mark.unwrap_or_default())).max();
         let Some(reached) = reached.filter(|it| *it < cx.last()) else { return };
         if sure < cx.membership().majority() {
-            let is_of_our_term = reached.term == cx.last().term;
+            self.gave_up_in = cx.last().term;
+            let is_of_our_term = reached.term == self.gave_up_in;
             self.truncate_tail(if is_of_our_term { first.max(reached.index + 1) } else { first });
         }
     }

@@ -400,3 +400,18 @@ fn a_relaxed_leader_keeps_or_reports_a_write_that_only_its_followers_knew_to_be_
         Ok(())
     });
 }
+
+/// The followers commit the leader's own client's write, and lose it before the leader has heard of that.
+#[test]
+pub fn a_relaxed_leader_does_not_repeat_a_write_that_it_has_given_up() {
+    let plan = super::doubt::lazy(3);
+    catches(Mutant::RepeatGivenUpProposals, Promise::Linearizability, &plan, |world| {
+        let [leader, followers @ ..] = world.come_to_rest::<3>()?;
+        write_behind_the_leaders_back(world, leader, followers[0])?;
+        world.request(leader, RequestKind::Put);
+        world.run_for(2 * TICK)?;
+        world.restart(&followers, Stop::PowerLoss, &[])?;
+        world.network.remove_filter();
+        world.run_for(A_WHILE)
+    });
+}
