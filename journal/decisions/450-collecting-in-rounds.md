@@ -41,10 +41,12 @@ The emulated disk compresses all writes on one thread, which may be the limit th
 | Before, on 32 quiet cores ([decision 410](410-a-computed-state.md)) | 11 to 13% in the third minute | 1,234, 1,425, 1,427 | |
 | After, on 32 quiet cores, for 120 s | None | 315, 58 | |
 | After, on 15 shared cores, for 190 s with 3 s of history | None for two minutes, and **13% in the third** | 762, 1,254, 1,236 | 3,218, 3,219, 3,223 |
+| The same with decision 452, and a late sender | **4%, 57% and 24%** | 1,551, 1,166, 697 | 3,218, 3,218, 3,225 |
 
 In the second row the debt stayed below the old limit, so the higher one is not what ended the refusals.
-In the third, the debt levelled off at a quarter of what slows the clients, and reads were slow too. So those refusals are not the collector's, but **we have not shown their cause.**
-They began about when the node's page cache was full, and that state's filters did not fit into the memory limit. No run has lasted for a whole cycle.
+In the last two it stayed under a third of what slows the clients, and reads were slow too, which back-pressure does not cause. A profile of the last run's third minute had the 15 cores 91% busy:
+67% went to lookups, reads and the bed, and 0.6% to the collector. So those refusals are probably a lack of cores, **which we have not shown.** That state's filters also did not fit into the memory limit.
+Five shorter runs on those cores refused 15 to 73%, beside other programs or on an earlier, costlier bed, and one with 5 GiB for the node and 82 s stolen refused 22%. One of 50 s refused none. No run has lasted for a whole cycle.
 
 ## The least write amplification
 

@@ -33,6 +33,7 @@ Five nodes ran `harbor` at 25,000 writes/s for 16 s, on volumes of 125 MB/s for 
 | Stolen, s | 3.4 | 2.6 | 6.6 | 5.1 |
 
 The later runs had less stolen, so the 2 ms of p99 are less sure than the bytes. The list's change was not timed by itself.
+A flush now waits for the disk more often. Its cost at the highest rates, and on network volumes, was not measured.
 
 **The budget is still missed there, and what remains is the log's zeroes.** They take 47 of the 125 MB/s, and a piece of them lasts 1 ms. Smaller pieces might help, but would lose the race on a volume whose delay is long. That was not tried.
 
