@@ -45,7 +45,7 @@ The emulated disk compresses all writes on one thread, which may be the limit th
 
 In the second row the debt stayed below the old limit, so the higher one is not what ended the refusals.
 In the last two it stayed under a third of what slows the clients, and reads were slow too, which back-pressure does not cause. A profile of the last run's third minute had the 15 cores 91% busy:
-67% went to lookups, reads and the bed, and 0.6% to the collector. So those refusals are probably a lack of cores, **which we have not shown.** That state's filters also did not fit into the memory limit.
+67% went to lookups, reads and the bed, and 0.6% to the collector. So those refusals are probably a lack of cores, **which we have not shown.** In the earlier of the two, the state's filters also did not fit into the memory limit.
 Five shorter runs on those cores refused 15 to 73%, beside other programs or on an earlier, costlier bed, and one with 5 GiB for the node and 82 s stolen refused 22%. One of 50 s refused none. No run has lasted for a whole cycle.
 
 ## The least write amplification
