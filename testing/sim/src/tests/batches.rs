@@ -213,3 +213,27 @@ pub fn a_deposed_leaders_word_that_a_slot_is_taken_is_not_passed_on() {
     heals(&plan, scenario);
     breaks(Promise::Linearizability, Mutant::AnswerEarlyWithoutNewEntry, &plan, scenario);
 }
+
+/// Some claims have found the slot free when the leader hands over, and come back only after it has been sold.
+#[test]
+pub fn a_write_that_was_prepared_in_an_earlier_term_is_not_ordered() {
+    let scenario: Scenario = |world| {
+        let [leader, _, other] = world.leader_first();
+        let usual_max = std::mem::replace(&mut world.latency.read.usual_max, 20 * TICK);
+        let mut calls = Vec::new();
+        for _ in 0..50 {
+            calls.push(world.request(leader, RequestKind::Claim));
+            world.run_for(TICK / 50)?;
+        }
+        world.latency.read.usual_max = usual_max;
+        world.inject(Fault::MoveLeader { machine: other })?;
+        world.run_for(3 * TICK)?;
+        let sale = world.request(other, RequestKind::Claim);
+        all_succeed(world, vec![sale])?;
+        world.inject(Fault::MoveLeader { machine: leader })?;
+        all_succeed(world, calls)
+    };
+    let plan = Plan { keys: 1, ..roomy(32) };
+    heals(&plan, scenario);
+    breaks(Promise::Linearizability, Mutant::AcceptForeignTicket, &plan, scenario);
+}

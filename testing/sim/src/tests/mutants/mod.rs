@@ -14,7 +14,7 @@ use tidemark_mutant::{Area, Mutant};
 
 use super::scenario::{CAUGHT, SOUGHT};
 use super::seeds::threads;
-use super::{deletes, past, rights, sales};
+use super::{batches, deletes, past, rights, sales};
 use crate::plan::FIRST_MIXED_SEED;
 use crate::soak::Soak;
 use crate::violation::Promise;
@@ -22,6 +22,9 @@ use crate::violation::Promise;
 /// The test whose scenario catches this mutant, if random seeds are not expected to.
 fn scenario_test(mutant: Mutant) -> Option<fn()> {
     match mutant.area() {
+        Area::Ledger if mutant == Mutant::AcceptForeignTicket => {
+            Some(batches::a_write_that_was_prepared_in_an_earlier_term_is_not_ordered)
+        }
         Area::Agreement => agreement::scenario_test(mutant),
         Area::Calls => calls::scenario_test(mutant),
         Area::Disks => disks::scenario_test(mutant),
