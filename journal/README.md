@@ -198,6 +198,9 @@ the next number.
 | 330 | [Version 0.1 no longer runs beside this one](decisions/330-version-0-1-no-longer-runs-beside-us.md) | One full stop and a comparison of all rows end six losses and wrong answers. |
 | 331 | [What an unreconciled state costs](decisions/331-what-an-unreconciled-state-costs.md) | A list in pages scans once, and a return keeps no state that a majority has had. |
 | 410 | [2 TB is tested on a state that is computed when it is read](decisions/410-a-computed-state.md) | Old tables and values are made up over FUSE, and the load keeps the size level. |
+| 420 | [Batches are ordered where they lie](decisions/420-batches-are-ordered-where-they-lie.md) | The leader's driver copies no entry, and answers lost claims together. It takes 4.7 µs a write, against a target of 2.5. |
+| 421 | [Forwarded writes are not paced](decisions/421-pacing-forwarded-writes.md) | It saves the nodes no CPU. |
+| 422 | [The zeroes keep up with a surge](decisions/422-zeroes-that-keep-up.md) | A disk's latency had limited them to less than 100,000 writes/s need. |
 | 450 | [Garbage is collected in rounds, past the page cache](decisions/450-collecting-in-rounds.md) | Three times the rate for half the CPU time, and a pace that settles. |
 | 451 | [A cold value opens no file, but still takes three reads](decisions/451-a-cold-value.md) | Six designs for two reads, and what each would cost. `HashKV` has a limit. |
 | 452 | [Upkeep has one piece on its way to the disk](decisions/452-one-piece-at-a-time.md) | Three writers sent a megabyte at once. A rebuild's tail is not the disk's. |
