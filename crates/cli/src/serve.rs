@@ -106,7 +106,8 @@ fn start_logging(config: &Config) {
         Targets::new().with_default(config.log_level).with_target(AUDIT_TARGET, LevelFilter::INFO);
     let format = tracing_subscriber::fmt()
         .with_writer(|| messages::Queue)
-        .with_max_level(LevelFilter::TRACE)
+        // This bounds what is even considered. Above it, each of h2's many traces costs one comparison.
+        .with_max_level(config.log_level.max(tracing::Level::INFO))
         .with_target(false)
         .with_ansi(std::io::stderr().is_terminal());
     match config.log_format {

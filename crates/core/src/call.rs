@@ -10,6 +10,7 @@ use tidemark_log::{Index, Term};
 use tidemark_replica::{Change, DiskId, ELECTION_TICKS, InitRequest, Membership, Name, ProcessTag};
 
 use crate::failure::Failure;
+use crate::reads::{Barrier, Pass};
 use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation};
 
 /// How long a call may wait: five seconds at the default election timeout.
@@ -24,6 +25,10 @@ pub enum Operation {
     Record(Record),
     /// Plain writes that one message forwards under consecutive ids. No single call has this form.
     Records(Records),
+    /// It waits in the place of many reads, and is never forwarded.
+    Barrier(Barrier),
+    /// One of those reads, if it could not be served where it waited. It need not wait again.
+    PassedRead(Arc<Request>),
     /// A change of membership.
     Change(Change),
     /// A transfer of leadership to this member.
@@ -43,7 +48,11 @@ impl Operation {
 
     /// Whether it cannot change anything, so that it is safe to repeat.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Kv(request) if request.is_read_only())
+        match self {
+            Self::Kv(request) => request.is_read_only(),
+            Self::Barrier(_) | Self::PassedRead(_) => true,
+            _ => false,
+        }
     }
 
     /// Where the request of a `Kv` operation or a `Record` lies.
@@ -113,6 +122,8 @@ pub enum Reply {
     Drafted(Box<DraftReply>, Reservation),
     /// The membership after any other operation.
     Members(Box<Membership>),
+    /// The answer to a barrier.
+    Passed(Arc<Pass>),
 }
 
 impl Reply {
@@ -120,7 +131,7 @@ impl Reply {
     pub fn revision(&self) -> Option<Index> {
         match self {
             Self::Encoded(response, _) => Some(Index(response.revision.cast_unsigned())),
-            Self::Drafted(..) | Self::Members(_) => None,
+            Self::Drafted(..) | Self::Members(_) | Self::Passed(_) => None,
         }
     }
 
@@ -184,12 +195,13 @@ pub(crate) struct Call {
 }
 
 impl Call {
-    /// The request of a call that is known to be an [`Operation::Kv`].
+    /// The request of a call that is known to be an [`Operation::Kv`] or a barrier.
     pub fn request(&self) -> &Request {
-        let Operation::Kv(request) = &self.operation else {
-            unreachable!("only KV calls are evaluated")
-        };
-        request
+        match &self.operation {
+            Operation::Kv(request) => request,
+            Operation::Barrier(barrier) => barrier.request(),
+            _ => unreachable!("only KV calls are evaluated"),
+        }
     }
 
     pub fn is_expired(&self, now: u64) -> bool {

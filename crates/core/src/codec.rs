@@ -119,7 +119,11 @@ impl PeerMessage {
                 Operation::MoveLeader(successor) => {
                     Header::MoveLeader { id, to, successor: *successor }
                 }
-                Operation::Record(_) | Operation::Init(_) | Operation::Vouch(_) => {
+                Operation::Record(_)
+                | Operation::Barrier(_)
+                | Operation::PassedRead(_)
+                | Operation::Init(_)
+                | Operation::Vouch(_) => {
                     unreachable!("such a request is never forwarded by itself")
                 }
             },
@@ -130,6 +134,7 @@ impl PeerMessage {
                 Ok(Reply::Drafted(..)) => {
                     unreachable!("the core has a draft's reply encoded first")
                 }
+                Ok(Reply::Passed(_)) => unreachable!("a barrier is never forwarded"),
                 Ok(Reply::Members(members)) => {
                     Header::Members { id, members: Membership::pack(&**members) }
                 }

@@ -20,7 +20,9 @@ pub fn serves_nothing(membership: &Membership) -> bool {
 
 /// Whether such a cluster takes this all the same. An operator must be able to log in, list the members and remove one.
 pub(crate) fn is_for_operators(operation: &Operation) -> bool {
-    let Operation::Kv(request) = operation else { return !operation.is_kv() };
+    let Operation::Kv(request) = operation else {
+        return !operation.is_kv() && !operation.is_read();
+    };
     match request.body() {
         // The last step before the raise, and what a login needs after it. No client can send either.
         Request::Command(Command::ChangeUsers(change)) => {

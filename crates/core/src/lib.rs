@@ -34,7 +34,7 @@
 //! | `router` | Moves each call between the components below, and holds early answers |
 //! | `writes` | On the leader: queues writes in batches, evaluates them, and waits for their commit |
 //! | `round` | Bounds the work for clients between two polls, so that heartbeats never wait long |
-//! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
+//! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower. Its [`SharedReads`] run on the host's threads |
 //! | `applying` | Shows committed entries to reads at once, and passes them to the store in batches |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
 //! | `chores` | On the leader: background work, which makes requests as a client would |
@@ -92,7 +92,7 @@ pub use self::node::Core;
 pub use self::output::Output;
 pub use self::pace::{CpuShares, CpuTime};
 pub use self::ping_message::PingMessage;
-pub use self::reads::Read;
+pub use self::reads::{Barrier, BarrierId, Outcome, Pass, Read, SharedReads};
 pub use self::replies::Replies;
 pub use self::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
 pub use self::round::ROUND_COST_MAX;

@@ -199,6 +199,18 @@ pub struct Patch {
 }
 
 impl Patch {
+    /// The last entry that it covers.
+    pub fn through(&self) -> Index {
+        self.through.index
+    }
+
+    /// A copy of a wide request's patch. Each holds the entries that its first view lacks, and so serves only that view.
+    #[must_use]
+    pub fn for_another_view(&self) -> Self {
+        assert_eq!(self.rows.len(), 0, "a wide request has only runs");
+        Self { runs: self.runs.unheld(), through: self.through, ..Self::default() }
+    }
+
     /// The state of the request's keys, if that needs no store and its values are intact and within `bytes_max`.
     pub fn alone(&self, bytes_max: usize) -> Option<impl View> {
         let values = self.rows.changes().filter_map(|latest| latest.content.as_ref());

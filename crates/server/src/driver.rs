@@ -274,7 +274,7 @@ impl Driver {
         if stall.is_some() {
             self.readers.return_waiting(&mut self.core, now);
         }
-        self.core.handle(Input::CallsRefused(self.answers.gates().take_full()));
+        self.core.handle(Input::CallsRefused(self.answers.take_full()));
         self.core.handle(Input::Tick);
         let has_caught_up = self.core.replica().has_caught_up();
         self.catch_up.transfer.update(self.space.latest().fetch_reserve_bytes(), has_caught_up);

@@ -4,7 +4,7 @@
 //! much of its time on calls that it refuses. So it tells the connections after each round how many may pass.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use tidemark_core::Room;
 
@@ -15,18 +15,19 @@ const OPEN: usize = usize::MAX;
 pub(crate) struct Gates {
     pub writes: Gate,
     pub reads: Gate,
-    was_full: AtomicBool,
+    times_full: AtomicU64,
 }
 
 impl Gates {
     /// A call has been refused for lack of memory, before it came to either gate.
     pub fn note_full(&self) {
-        self.was_full.store(true, Relaxed);
+        self.times_full.fetch_add(1, Relaxed);
     }
 
-    /// Whether that has happened since this was last asked.
-    pub fn take_full(&self) -> bool {
-        self.was_full.swap(false, Relaxed)
+    /// Whether that has happened since this was last asked with the same `seen`, which is zero at first.
+    pub fn was_full_since(&self, seen: &mut u64) -> bool {
+        let times = self.times_full.load(Relaxed);
+        std::mem::replace(seen, times) != times
     }
 }
 

@@ -9,7 +9,7 @@ use std::task::Waker;
 
 use bytes::{Buf, BufMut, Bytes};
 use fastrand::Rng;
-use tidemark_core::Operation;
+use tidemark_core::{BarrierId, Operation};
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::request_op::Request as Op;
 use tidemark_etcd::pb::{
@@ -99,6 +99,8 @@ pub struct Caller {
     pub id: CallId,
     /// It is set when the client gives up.
     pub cancellation: Rc<Cancellation>,
+    /// It is set if this is no client's call, but the barrier of some reads.
+    pub barrier: Option<BarrierId>,
 }
 
 impl tidemark_core::Client for Caller {

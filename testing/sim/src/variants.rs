@@ -50,7 +50,7 @@ variants! {
         SteppedDown, Restart, Quit,
     }
     Action { Log, Send, Apply, ReadLog, SnapshotState, FetchState, Restart, Quit }
-    Operation { Kv, Record, Records, Change, MoveLeader, Init, Vouch }
+    Operation { Kv, Record, Records, Barrier, PassedRead, Change, MoveLeader, Init, Vouch }
     Change { Add, Promote, Remove, FinishUpgrade }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,

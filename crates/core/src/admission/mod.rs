@@ -34,7 +34,7 @@ use tidemark_mutant::mutant;
 use self::open::{Kind, Open, Stage, raised_allowance};
 pub use self::overload::Room;
 use self::overload::{Success, WriteLimit};
-use self::read_flood::ReadLimit;
+pub(crate) use self::read_flood::ReadLimit;
 use self::schedule::Schedule;
 use crate::call::{Allowance, Answer, CALL_TICKS_MAX, CallHandle, Operation};
 use crate::failure::Failure;
@@ -89,6 +89,8 @@ pub(crate) struct Attempt {
     pub operation: Operation,
     pub allowance: Allowance,
     pub cancellation: Cancellation,
+    /// Whether it came as an [`Operation::PassedRead`].
+    pub has_passed: bool,
 }
 
 #[derive(Default)]
@@ -189,6 +191,10 @@ impl<C: Client> Admission<C> {
 
     pub fn receive(&mut self, call: NewCall<C>) {
         let NewCall { client, connection, operation, allowance, timeout_ticks } = call;
+        let (operation, has_passed) = match operation {
+            Operation::PassedRead(request) => (Operation::Kv(request), true),
+            operation => (operation, false),
+        };
         let connection = if operation.is_urgent() { URGENT_CONNECTION } else { connection };
         let request_bytes = operation.request_bytes();
         let wide_units = if operation.is_wide() { WIDE_UNITS } else { 0 };
@@ -198,6 +204,7 @@ impl<C: Client> Admission<C> {
             client: Some(client),
             connection,
             operation,
+            has_passed,
             allowance,
             cancellation: Cancellation::default(),
             arrived_at: self.clock,
@@ -221,9 +228,15 @@ impl<C: Client> Admission<C> {
     /// Returns the next attempt that the router should make.
     pub fn next_attempt(&mut self) -> Option<Attempt> {
         let handle = self.admitted.pop_front()?;
-        let Open { operation, allowance, cancellation, .. } = &self.calls[handle];
+        let Open { operation, allowance, cancellation, has_passed, .. } = &self.calls[handle];
         let (operation, cancellation) = (operation.clone(), cancellation.clone());
-        Some(Attempt { handle, operation, allowance: *allowance, cancellation })
+        Some(Attempt {
+            handle,
+            operation,
+            allowance: *allowance,
+            cancellation,
+            has_passed: *has_passed,
+        })
     }
 
     pub fn has_attempts(&self) -> bool {

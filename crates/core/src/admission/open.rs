@@ -14,6 +14,8 @@ pub(super) struct Open<C> {
     pub client: Option<C>,
     pub connection: u64,
     pub operation: Operation,
+    /// Whether it came as an [`Operation::PassedRead`].
+    pub has_passed: bool,
     pub allowance: Allowance,
     pub cancellation: Cancellation,
     pub arrived_at: Duration,

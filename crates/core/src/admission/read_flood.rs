@@ -1,6 +1,7 @@
 //! Decides when a node refuses reads for lack of capacity, and how many it has under way meanwhile.
 //!
-//! Reads share the connections' threads and the driver with writes, so a queue of reads delays every call.
+//! The core has one such limit, and so has each thread that serves [shared reads](crate::SharedReads).
+//! Reads share those threads with writes, and the memory for calls, so a queue of reads harms every call.
 //! As with [writes](super::overload), a long queue alone is no overload: a client that keeps thousands of reads
 //! open sends the next only when one is answered. A node sheds only if it goes on falling behind.
 //!
@@ -46,7 +47,7 @@ struct Limit {
 }
 
 #[derive(Default)]
-pub(super) struct ReadLimit {
+pub(crate) struct ReadLimit {
     limit: Option<Limit>,
     /// The units of the ordinary reads that the router has.
     open_units: usize,

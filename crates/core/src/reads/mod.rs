@@ -10,28 +10,34 @@
 //! | [`Confirmations`] | The leader | A majority confirms its leadership |
 //! | [`ReadIndexRequests`] | A follower | The leader sends its commit index, and a majority confirms its term |
 //! | [`ApplyWaits`] | Either | The state applies the read index |
+//!
+//! Most reads never come here. They wait among the [`SharedReads`] of their connection's thread, and one [`Barrier`]
+//! goes through these waits for many.
 
 mod apply_waits;
+mod barrier;
 mod confirmations;
 mod past_reads;
 mod requests;
+mod shared;
 mod shown;
 
 use std::sync::Arc;
 
 use tidemark_kv::{
-    Cancellation, Context, Cost, EncodedResponse, History, Meter, Patch, Refusal, Request, View,
-    read_within, revision,
+    Cancellation, Cost, EncodedResponse, History, Meter, Refusal, Request, View, revision,
 };
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 use tidemark_replica::Replica;
 
 pub(crate) use self::apply_waits::{ApplyWaits, Overdue, is_worth_waiting_for};
+pub use self::barrier::{Barrier, Pass};
 pub(crate) use self::confirmations::{Confirmations, Waiter};
 pub(crate) use self::past_reads::PastReads;
 use self::past_reads::history_missing;
 pub(crate) use self::requests::{ReadIndexRequests, Resolution};
+pub use self::shared::{BarrierId, Outcome, SharedReads};
 pub(crate) use self::shown::ShownByPeers;
 use crate::call::{Allowance, Answer, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
@@ -99,7 +105,7 @@ fn may_be_stale(read: &Call) -> bool {
 ///
 /// A seed has applied entries that never committed, and its cluster may yet be abandoned. A read
 /// before then could show a sale that never happened.
-fn may_show_state(replica: &Replica) -> bool {
+pub(crate) fn may_show_state(replica: &Replica) -> bool {
     replica.has_complete_state()
         && replica.has_replayed()
         && replica.identity().membership.is_established()
@@ -114,19 +120,15 @@ pub struct Read {
     pub request: Arc<Request>,
     /// The resources that it may use.
     pub allowance: Allowance,
-    /// What the state had applied when the read was released.
-    at_least: Index,
-    /// The rows of its keys that the state may not have applied yet.
-    patch: Patch,
-    context: Context,
+    pass: Pass,
     cancellation: Cancellation,
 }
 
 impl Read {
-    pub(crate) fn new(call: Call, applied: Index, patch: Patch, context: Context) -> Self {
+    pub(crate) fn new(call: Call, pass: Pass) -> Self {
         let Call { origin, operation, allowance, cancellation, .. } = call;
         let Operation::Kv(request) = operation else { unreachable!("only KV calls are reads") };
-        Self { origin, request, allowance, at_least: applied, patch, context, cancellation }
+        Self { origin, request, allowance, pass, cancellation }
     }
 
     /// Has it fail at its next step.
@@ -152,7 +154,7 @@ impl Read {
     /// thread charges or refuses them, so beyond a bound they are left to the host's workers, which can wait.
     pub(crate) fn run_in_memory(&self, memory: &ReplyMemory, round: &mut Round) -> Option<Answer> {
         round.spend(Cost::of_rows(1));
-        let rows = self.patch.alone(PART_BYTES_MAX).filter(|_| memory.has_room_for_unclaimed())?;
+        let rows = self.pass.alone(PART_BYTES_MAX).filter(|_| memory.has_room_for_unclaimed())?;
         let meter = Meter::new(Cost::SEQUENCER_MAX).until(&self.cancellation);
         let mut answer = self.answer_from(&rows, memory, &meter);
         round.spend(meter.used());
@@ -173,18 +175,14 @@ impl Read {
         memory: &ReplyMemory,
         on_progress: &dyn Fn(usize),
     ) -> Answer {
-        // The state may have been replaced since the read was released, and be older than it was.
-        if view.applied().index < self.at_least {
-            return Err(Refusal::StateUnreadable.into());
-        }
         let meter = Meter::new(cost_max).until(&self.cancellation).reporting(on_progress);
-        self.answer_from(&self.patch.over(view), memory, &meter)
+        self.answer_from(&self.pass.over(view)?, memory, &meter)
     }
 
     fn answer_from(&self, view: &impl View, memory: &ReplyMemory, meter: &Meter<'_>) -> Answer {
         let is_retained =
             |it: &dyn History| revision(it.retained_from()) <= self.request.highest_revision();
-        let response = match (read_within(view, &self.request, self.context, meter), &self.origin) {
+        let response = match (self.pass.read(view, &self.request, meter), &self.origin) {
             (Err(Refusal::BelowFloor), Origin::Client(_))
                 if view.history().is_some_and(is_retained) =>
             {
@@ -217,7 +215,7 @@ pub(crate) fn needs_store(read: &Call) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_kv::MemoryState;
+    use tidemark_kv::{Context, MemoryState, Patch};
 
     use super::*;
     use crate::PART_BYTES_MAX;
@@ -229,7 +227,7 @@ mod tests {
         let run = |reply_bytes| {
             let allowance = Allowance { costly: false, reply_bytes };
             let call = Call { origin: Origin::Peer("n1".into(), 1), allowance, ..read(1) };
-            Read::new(call, Index(1), Patch::default(), Context::default()).run(
+            Read::new(call, Pass::new(Index(1), Patch::default(), Context::default())).run(
                 &state,
                 Cost::UNLIMITED,
                 &memory,
@@ -245,7 +243,7 @@ mod tests {
     fn a_read_is_refused_on_a_state_that_is_behind_its_read_index() {
         let (state, memory) = (MemoryState::default(), ReplyMemory::new(1));
         let run = |index| {
-            Read::new(read(1), index, Patch::default(), Context::default()).run(
+            Read::new(read(1), Pass::new(index, Patch::default(), Context::default())).run(
                 &state,
                 Cost::UNLIMITED,
                 &memory,

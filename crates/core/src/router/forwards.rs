@@ -6,6 +6,7 @@ use super::Router;
 use crate::call::{Call, Operation, Origin};
 use crate::forwarding::{Envelope, LostForward};
 use crate::message::PeerMessage;
+use crate::reads::Barrier;
 
 impl Router {
     /// The leader, if it is another node and a message would reach it.
@@ -16,6 +17,9 @@ impl Router {
 
     /// Passes a client's call to the leader. A call that was forwarded is never forwarded again.
     pub(super) fn forward(&mut self, replica: &Replica, call: Call) {
+        if let Operation::Barrier(_) = call.operation {
+            return self.answer(call.origin, Err(Barrier::declined()));
+        }
         let (Origin::Client(_), Some((leader, to))) =
             (&call.origin, self.reachable_leader(replica))
         else {

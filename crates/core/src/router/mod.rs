@@ -184,7 +184,7 @@ impl Router {
     }
 
     pub fn handle_attempt(&mut self, replica: &mut Replica, attempt: Attempt) {
-        let Attempt { handle, operation, allowance, cancellation } = attempt;
+        let Attempt { handle, operation, allowance, cancellation, has_passed } = attempt;
         let origin = Origin::Client(handle);
         if let Operation::Init(request) = operation {
             return self.answer(origin, admin::init(replica, request));
@@ -202,6 +202,9 @@ impl Router {
         };
         let deadline = self.now + CALL_TICKS_MAX;
         let call = Call { origin, operation, deadline, allowance, cancellation, term: None };
+        if has_passed {
+            return self.route_passed_read(replica, call);
+        }
         self.past_reads.note_call(handle, &call, replica);
         self.route(replica, call);
     }
@@ -287,6 +290,8 @@ impl Router {
         }
         match &call.operation {
             Operation::Kv(request) if request.is_read_only() => self.route_read(replica, call),
+            Operation::Barrier(_) => self.route_read(replica, call),
+            Operation::PassedRead(_) => unreachable!("admission has made it an ordinary read"),
             Operation::Init(_) | Operation::Vouch(_) => {
                 unreachable!("such a request is answered where it arrives")
             }

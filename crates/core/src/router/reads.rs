@@ -5,10 +5,10 @@ use tidemark_log::Index;
 use tidemark_replica::{Name, Replica};
 
 use super::{Router, context_of, unavailable};
-use crate::call::{CALL_TICKS_MAX, Call};
+use crate::call::{CALL_TICKS_MAX, Call, Operation, Reply};
 use crate::message::PeerMessage;
 use crate::output::Output;
-use crate::reads::{self, Overdue, Read, ReadPath, Resolution, Waiter};
+use crate::reads::{self, Overdue, Pass, Read, ReadPath, Resolution, Waiter};
 
 impl Router {
     /// The state has stalled, so the leader is asked instead, if that is another node.
@@ -70,7 +70,11 @@ impl Router {
 
     /// Answers a read from the recent rows if they suffice, and otherwise has the host run it.
     fn serve(&mut self, replica: &Replica, call: Call, patch: Patch) {
-        let read = Read::new(call, replica.applied(), patch, context_of(replica));
+        let pass = Pass::new(replica.applied(), patch, context_of(replica));
+        if let Operation::Barrier(_) = call.operation {
+            return self.answer(call.origin, Ok(Reply::Passed(pass.into())));
+        }
+        let read = Read::new(call, pass);
         match read.run_in_memory(self.writes.reply_memory(), &mut self.read_round) {
             Some(answer) => self.answer(read.origin, answer),
             None => self.outbox.push(Output::Read(read)),
@@ -88,6 +92,15 @@ impl Router {
             }
             ReadPath::AskLeader => self.read_index_requests.push(call),
             ReadPath::Forward => self.forward(replica, call),
+        }
+    }
+
+    /// The barrier of this read has passed, so whatever this node shows from then on is late enough.
+    pub(super) fn route_passed_read(&mut self, replica: &mut Replica, call: Call) {
+        if replica.may_answer() && reads::may_show_state(replica) {
+            self.await_state(self.applying.shown(), call);
+        } else {
+            self.route(replica, call);
         }
     }
 

@@ -65,6 +65,12 @@ macro_rules! calls {
             AnswerFromUncommitted,
             /// A read is answered before a majority has confirmed the leader.
             SkipLeadershipCheck,
+            /// A read shares a barrier that was sent before it arrived.
+            JoinSentBarrier,
+            /// A linearizable read shares the barrier of serializable ones.
+            ShareSerializableBarrier,
+            /// The reads of a barrier that has failed are served without another wait.
+            FailedBarrierPasses,
         } }
     };
 }

@@ -105,7 +105,7 @@ impl ApiServer {
         let aside = RuntimeThread::start("api")?;
         aside.handle().spawn(services::upgrade::leave_first_version(Arc::clone(&backend)));
         let handles = (readers.handle().clone(), aside.handle().clone());
-        let service = Arc::new(Service::new(config, backend, metrics, handles.0, handles.1));
+        let service = Arc::new(Service::new(config, backend, metrics, &placement, handles));
         let (stopping, contenders) = (service.stopping.clone(), service.contenders.clone());
         let finishing = service.finishing.clone();
         let (gateway, gateway_thread) = Gateway::new(aside.handle().clone());

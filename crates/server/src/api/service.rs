@@ -1,13 +1,14 @@
 //! What the gRPC services share: the way to the driver, and the state of watches and backups.
 
 pub(in crate::api) mod long_range;
+mod reads;
 pub(in crate::api) mod renewals;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use tidemark_core::{Allowance, NewCall, Operation};
+use tidemark_core::{Allowance, NewCall, Operation, SharedReads};
 use tidemark_etcd::pb;
 use tidemark_kv::auth::Principal;
 use tidemark_kv::{Record, Request};
@@ -20,8 +21,10 @@ use super::watch_hub::WatchHub;
 use crate::api::backend::Backend;
 use crate::api::call::audit;
 use crate::api::call::caller::Caller;
+use crate::api::connection::placement::Placement;
 use crate::api::login::passwords::Passwords;
 use crate::api::service::long_range::LongRanges;
+use crate::api::service::reads::Reads;
 use crate::api::service::renewals::Renewals;
 use crate::config::Config;
 use crate::observe::lease_count::LeaseCount;
@@ -40,6 +43,7 @@ pub(super) struct Service {
     pub(super) budget: Arc<Budget>,
     leases: LeaseCount,
     pub(super) watches: Arc<WatchHub>,
+    reads: Reads,
     long_ranges: Arc<LongRanges>,
     pub(super) renewals: Renewals,
     pub(super) passwords: Passwords,
@@ -72,8 +76,8 @@ impl Service {
         config: &Config,
         backend: Arc<Backend>,
         metrics: Arc<Metrics>,
-        readers: Handle,
-        aside: Handle,
+        placement: &Placement,
+        (readers, aside): (Handle, Handle),
     ) -> Self {
         let scheme = |tls: bool| if tls { "https" } else { "http" };
         let budget = Budget::new(config.memory_limit_bytes as usize);
@@ -93,6 +97,7 @@ impl Service {
                 config.memory_limit_bytes as usize / 64,
                 &readers,
             ),
+            reads: Reads::start(placement, config.tick(), &backend, &metrics),
             long_ranges: LongRanges::new(Arc::clone(&backend), readers.clone()),
             backend,
             metrics,
@@ -111,7 +116,7 @@ impl Service {
         }
     }
 
-    /// Passes a range, a put, a delete or a transaction to the driver, which answers it.
+    /// Has a range, a put, a delete or a transaction answered.
     pub(super) fn submit(&self, call: Responder, request: Request, timeout: Option<Duration>) {
         let principal = call.requester.principal().clone();
         self.submit_as(call, principal, request, timeout);
@@ -155,13 +160,18 @@ impl Service {
 
     fn post(&self, client: Caller, operation: Operation, timeout: Option<Duration>) {
         let timeout_ticks = timeout.unwrap_or(self.call_timeout).div_duration_f64(self.tick) as u64;
-        self.backend.calls.post(NewCall {
+        let call = NewCall {
             connection: client.connection(),
             client,
             operation,
             allowance: Allowance { costly: false, reply_bytes: self.unreserved_reply_bytes },
             timeout_ticks: timeout_ticks.saturating_add(1),
-        });
+        };
+        if SharedReads::takes(&call) {
+            self.reads.receive(call);
+        } else {
+            self.backend.calls.post(call);
+        }
     }
 
     /// Whether requests should be sent to this node, or the reason why not.

@@ -147,7 +147,10 @@ impl SharedStatus {
 
     /// Returns the header for a reply that shows the ledger as of `revision`, which must have committed.
     pub fn header(&self, revision: i64) -> ResponseHeader {
-        self.shown.fetch_max(revision, Relaxed);
+        // Most replies show nothing new, and must not take this cache line from the other threads.
+        if self.shown.load(Relaxed) < revision {
+            self.shown.fetch_max(revision, Relaxed);
+        }
         ResponseHeader {
             cluster_id: self.cluster_id.load(Relaxed),
             member_id: self.member_id.load(Relaxed),

@@ -9,7 +9,7 @@
 
 pub mod apply;
 pub mod headroom;
-mod pool;
+pub(crate) mod pool;
 pub(crate) mod readers;
 pub mod scheduling;
 pub mod scrub;

@@ -356,7 +356,7 @@ impl<W: Work> Shared<W> {
 
 /// Aborts the process if a job panics. The lost job would keep its place in the core's window
 /// for ever, and its client would never be answered.
-fn abort_on_panic(serve: impl FnOnce()) {
+pub(crate) fn abort_on_panic(serve: impl FnOnce()) {
     if catch_unwind(AssertUnwindSafe(serve)).is_err() {
         messages::say("tidemark: a thread that reads the state panicked: start the node again");
         std::process::abort();

@@ -5,4 +5,5 @@ pub mod boot;
 pub mod evidence;
 pub mod log;
 pub mod process;
+pub mod reads;
 pub mod state;

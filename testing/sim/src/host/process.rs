@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
 use tidemark_core::{
-    Allowance, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Health, Input, NewCall,
-    Operation, Output, PeerMessage, Read,
+    Allowance, Answer, BarrierId, CALL_TICKS_MAX, Core, CpuTime, Drafting, Evaluation, Health,
+    Input, NewCall, Operation, Output, PeerMessage, Read, SharedReads,
 };
 use tidemark_kv::Cost;
 use tidemark_kv::OnMiss;
@@ -64,6 +64,8 @@ pub enum Work {
     Prefetch(Evaluation),
     Draft(Drafting),
     Read(Read),
+    /// The thread that holds the connections runs, perhaps with the answer to a barrier.
+    SharedReads(Option<(BarrierId, Answer)>),
     ReadLog(Index, Index, usize),
     /// The result of another thread's work reaches the core.
     Input(Input<'static, Caller>),
@@ -104,6 +106,7 @@ pub struct Process {
     pub core: RecordingCore,
     pub log: SteppedLog,
     pub applier: Applier,
+    pub shared_reads: SharedReads<Caller>,
     pub watcher: Watcher,
     pub seen: ReplicaSummary,
     /// Set once the process has to stop.
@@ -138,6 +141,7 @@ impl Process {
             core: RecordingCore::new(core),
             log,
             applier,
+            shared_reads: SharedReads::new(as_duration(TICK)),
             ended: None,
             log_threads: LogThreads::default(),
             is_misconfigured: false,
@@ -232,7 +236,8 @@ impl World {
                 }
                 process.core.handle(Input::Message(&self.machines[from].name, message));
             }
-            Work::Call(id) => self.begin_call(process, id),
+            Work::Call(id) => self.begin_call(process, id)?,
+            Work::SharedReads(answered) => self.run_shared_reads(process, answered)?,
             Work::Cancel(id) => {
                 self.calls[id].cancellation.cancel();
                 return Ok(());
@@ -326,7 +331,7 @@ impl World {
     }
 
     /// Half of the calls with a large reply come as the server's second attempt, which has room for it.
-    fn begin_call(&mut self, process: &mut Process, id: CallId) {
+    fn begin_call(&mut self, process: &mut Process, id: CallId) -> Checked {
         process.open_calls.insert(id, process.ticks);
         let (operation, cancellation) =
             (self.calls[id].operation.clone(), self.calls[id].cancellation.clone());
@@ -336,7 +341,8 @@ impl World {
             let costly = self.plan.costly_every.is_some_and(|every| id.is_multiple_of(every));
             Allowance { costly, ..Allowance::default() }
         };
-        let (client, connection) = (Caller { id, cancellation }, id as u64 % self.plan.connections);
+        let (client, connection) =
+            (Caller { id, cancellation, barrier: None }, id as u64 % self.plan.connections);
         // As in the server, it does not queue behind a client's writes, which wait for the leader that it would allow.
         let connection =
             if matches!(operation, Operation::Vouch(_)) { u64::MAX } else { connection };
@@ -345,13 +351,20 @@ impl World {
             Operation::Kv(request) if request.is_plain_write() => Operation::of((*request).clone()),
             operation => operation,
         };
-        process.core.handle(Input::Call(NewCall {
-            client,
-            connection,
-            operation,
-            allowance,
-            timeout_ticks,
-        }));
+        self.submit_call(
+            process,
+            NewCall { client, connection, operation, allowance, timeout_ticks },
+        )
+    }
+
+    /// Passes an answer on to whoever waits for it.
+    pub fn deliver(&mut self, process: &mut Process, caller: &Caller, answer: Answer) -> Checked {
+        if let Some(id) = caller.barrier {
+            self.wake_shared_reads(process, Some((id, answer)));
+            return Ok(());
+        }
+        process.open_calls.remove(&caller.id);
+        self.answer(process.machine, process.core.replica(), caller.id, answer)
     }
 
     fn tick(&mut self, process: &mut Process) -> Checked {
@@ -471,9 +484,8 @@ impl World {
         for output in outputs {
             self.perform(process, output)?;
         }
-        for (Caller { id, .. }, answer) in process.core.take_answers() {
-            process.open_calls.remove(&id);
-            self.answer(process.machine, process.core.replica(), id, answer)?;
+        for (caller, answer) in process.core.take_answers() {
+            self.deliver(process, &caller, answer)?;
         }
         self.plan_state_work(process);
         if process.core.has_work() && !std::mem::replace(&mut process.polling, true) {

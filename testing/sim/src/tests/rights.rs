@@ -1,5 +1,6 @@
 //! Nothing succeeds without the right to it, while the operator changes rights and nodes fail.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_core::Operation;
@@ -18,19 +19,24 @@ use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
 /// Runs seeds with users until one breaks a promise, and returns that.
-fn first_broken(seeds: u64, mutant: Option<Mutant>) -> Option<(u64, Promise)> {
-    let first = SEEDS_WITH_USERS.start;
-    let soak = Soak::run(first..first + seeds, mutant, threads(), 1, |_| {});
+fn first_broken(seeds: Range<u64>, mutant: Option<Mutant>) -> Option<(u64, Promise)> {
+    let soak = Soak::run(seeds, mutant, threads(), 1, |_| {});
     soak.failures.first_key_value().map(|(seed, violation)| (*seed, violation.promise))
 }
 
 #[test]
 fn random_runs_with_users_keep_every_promise() {
-    assert_eq!(first_broken(300, None), None);
+    let first = SEEDS_WITH_USERS.start;
+    assert_eq!(first_broken(first..first + 300, None), None);
 }
 
+/// The model of rights must notice it. A refusal under an old policy is a wrong answer too, so in a few runs
+/// another check comes first.
 pub(super) fn model_notices(mutant: Mutant) -> bool {
-    first_broken(3000, Some(mutant)).is_some_and(|(_, promise)| promise == Promise::Rights)
+    let (first, end) = (SEEDS_WITH_USERS.start, SEEDS_WITH_USERS.start + 3000);
+    let next = |seed| first_broken(seed..end, Some(mutant));
+    let mut broken = (0..3).scan(first, |from, _| next(*from).inspect(|it| *from = it.0 + 1));
+    broken.any(|(_, promise)| promise == Promise::Rights)
 }
 
 /// Every node loses power at the moment at which the change is acknowledged.

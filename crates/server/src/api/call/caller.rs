@@ -160,7 +160,7 @@ impl Client for Caller {
 pub(in crate::api) fn encoded(reply: Reply) -> Result<EncodedResponse, Failure> {
     match reply {
         Reply::Encoded(reply, _) => Ok(reply),
-        Reply::Drafted(..) | Reply::Members(_) => Err(mismatched_reply()),
+        Reply::Drafted(..) | Reply::Members(_) | Reply::Passed(_) => Err(mismatched_reply()),
     }
 }
 

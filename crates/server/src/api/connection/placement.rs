@@ -36,7 +36,7 @@ use crate::observe::shared_status::SharedStatus;
 use crate::polling;
 use crate::runtime_thread::RuntimeThread;
 
-const THREADS_MAX: usize = 4;
+pub(in crate::api) const THREADS_MAX: usize = 4;
 /// This is less than half of what a thread can serve, so that a saturated one always exceeds it.
 const CALLS_PER_SECOND_PER_THREAD: f64 = 16_000.0;
 /// A call beyond those counts for this much. Each further thread makes the batches smaller, and is one more for
@@ -150,6 +150,7 @@ pub(crate) struct Answers {
     threads_max: usize,
     demand: Demand,
     sink: Arc<(Arc<SharedStatus>, Arc<Metrics>)>,
+    times_full: u64,
 }
 
 impl Answers {
@@ -164,7 +165,7 @@ impl Answers {
         let (threads, threads_max) = (ClientThreads::default(), (cores / 2).clamp(1, THREADS_MAX));
         let (demand, sink) = (Demand::new(Instant::now()), Arc::new((status, metrics)));
         let placement = Placement { driver: driver.clone(), shared: demand.shared.clone() };
-        let answers = Self { threads: threads.clone(), threads_max, demand, sink };
+        let answers = Self { threads: threads.clone(), threads_max, demand, sink, times_full: 0 };
         answers.start_threads(1)?;
         Ok((answers, placement, threads))
     }
@@ -199,6 +200,11 @@ impl Answers {
         &self.sink.0.gates
     }
 
+    /// Whether calls have been refused for lack of memory since this was last asked.
+    pub fn take_full(&mut self) -> bool {
+        self.sink.0.gates.was_full_since(&mut self.times_full)
+    }
+
     /// Queues the answers of one round on their connections.
     pub fn deliver(&mut self, answers: impl Iterator<Item = (Caller, Answer)>) {
         let answers = answers.inspect(|_| self.demand.calls += 1);
@@ -208,7 +214,12 @@ impl Answers {
         }
         let mut batches: [Vec<_>; THREADS_MAX] = Default::default();
         for (caller, answer) in answers {
-            batches[caller.connection() as usize % in_use].push((caller, answer));
+            match caller {
+                Caller::Task(task, _) => drop(task.send(answer)),
+                Caller::Stream(_) => {
+                    batches[caller.connection() as usize % in_use].push((caller, answer));
+                }
+            }
         }
         for (number, batch) in batches.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
             let (thread, sink) = (self.demand.shared.thread(number), self.sink.clone());
@@ -252,7 +263,7 @@ impl Placement {
         moving::spawn((self, number), Box::pin(timed));
     }
 
-    fn thread_of(&self, number: u64) -> Option<usize> {
+    pub(in crate::api) fn thread_of(&self, number: u64) -> Option<usize> {
         (number as usize).checked_rem(self.shared.in_use.load(Acquire))
     }
 }

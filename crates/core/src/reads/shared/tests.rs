@@ -1,0 +1,152 @@
+use tidemark_etcd::pb::RangeRequest;
+use tidemark_kv::{Context, MemoryState, Patch};
+use tidemark_log::Index;
+
+use super::*;
+use crate::testing::{read, state_with_long_value, write};
+
+const TICK: Duration = Duration::from_millis(25);
+
+/// A thread whose clients are named by their connections.
+struct Thread {
+    reads: SharedReads<u64>,
+    store: MemoryState,
+    now: Duration,
+    outcomes: Vec<Outcome<u64>>,
+}
+
+fn call(connection: u64, operation: Operation) -> NewCall<u64> {
+    let allowance = Allowance::default();
+    NewCall { client: connection, connection, operation, allowance, timeout_ticks: 100 }
+}
+
+fn pass(stored: u64) -> Reply {
+    Reply::Passed(Pass::new(Index(stored), Patch::default(), Context::default()).into())
+}
+
+impl Thread {
+    fn new() -> Self {
+        let (reads, store) = (SharedReads::new(TICK), state_with_long_value());
+        Self { reads, store, now: Duration::ZERO, outcomes: Vec::new() }
+    }
+
+    fn receive(&mut self, connection: u64, count: usize) {
+        for _ in 0..count {
+            self.outcomes.extend(self.reads.receive(call(connection, read(0).operation), self.now));
+        }
+    }
+
+    fn barrier(&mut self) -> Option<BarrierId> {
+        self.reads.next_barrier(|id| id).map(|it| it.client)
+    }
+
+    fn finish(&mut self, id: BarrierId, answer: Answer) {
+        self.reads.finish_barrier(id, answer, self.now, &mut self.outcomes);
+    }
+
+    /// Returns the connections of the reads that have succeeded, and drops all other outcomes.
+    fn turn(&mut self) -> Vec<u64> {
+        self.reads.take_turn(&self.store, self.now, &mut self.outcomes);
+        let success = |outcome| match outcome {
+            Outcome::Answer(connection, Ok(_)) => Some(connection),
+            _ => None,
+        };
+        self.outcomes.drain(..).filter_map(success).collect()
+    }
+}
+
+#[test]
+fn only_small_reads_of_the_present_are_taken() {
+    let takes = |range| SharedReads::takes(&call(0, Operation::of(Request::Range(range))));
+    let key = RangeRequest { key: "a".into(), ..RangeRequest::default() };
+    assert!(takes(key.clone()) && takes(RangeRequest { range_end: "z".into(), ..key.clone() }));
+    assert!(!takes(RangeRequest { revision: 1, ..key.clone() }));
+    assert!(!takes(RangeRequest { key: vec![1; REQUEST_BYTES_MAX].into(), ..key }));
+    assert!(!SharedReads::takes(&call(0, write(0).operation)));
+}
+
+#[test]
+fn a_barrier_releases_only_the_reads_that_arrived_before_it_was_sent() {
+    let mut thread = Thread::new();
+    thread.receive(1, 2);
+    let first = thread.barrier().unwrap();
+    thread.receive(2, 1);
+    thread.finish(first, Ok(pass(1)));
+    assert_eq!(thread.turn(), [1, 1]);
+    assert!(!thread.reads.has_work() && thread.reads.pass.is_none());
+    let second = thread.barrier().unwrap();
+    thread.finish(second, Ok(pass(1)));
+    assert_eq!(thread.turn(), [2]);
+    assert!(thread.barrier().is_none() && thread.reads.connections.is_empty());
+}
+
+#[test]
+fn the_reads_of_a_failed_barrier_begin_again_with_the_time_that_they_have_left() {
+    let mut thread = Thread::new();
+    thread.receive(1, 1);
+    let barrier = thread.reads.next_barrier(|id| id).unwrap();
+    assert_eq!(barrier.timeout_ticks, ELECTION_TICKS);
+    thread.now += 10 * TICK;
+    thread.finish(barrier.client, Err(Barrier::declined()));
+    let [Outcome::Call(call)] = &thread.outcomes[..] else { panic!("it goes to the core") };
+    assert!(matches!(call.operation, Operation::Kv(_)) && call.timeout_ticks == 90);
+}
+
+#[test]
+fn a_pass_that_comes_late_does_not_let_reads_see_an_older_state() {
+    let mut thread = Thread::new();
+    let [early, late] = [1, 2].map(|connection| {
+        thread.receive(connection, 1);
+        thread.barrier().unwrap()
+    });
+    thread.finish(late, Ok(pass(2)));
+    thread.finish(early, Ok(pass(1)));
+    // The store has been replaced by one that ends at entry 1.
+    thread.reads.take_turn(&thread.store, thread.now, &mut thread.outcomes);
+    let is_left = |it: &Outcome<_>| {
+        matches!(it, Outcome::Call(NewCall { operation: Operation::PassedRead(_), .. }))
+    };
+    assert!(thread.outcomes.len() == 2 && thread.outcomes.iter().all(is_left));
+}
+
+#[test]
+fn a_greedy_connection_slows_only_itself_and_a_turn_is_short() {
+    let mut thread = Thread::new();
+    thread.receive(1, 10_000);
+    thread.receive(2, 1);
+    let barrier = thread.barrier().unwrap();
+    thread.finish(barrier, Ok(pass(1)));
+    let served = thread.turn();
+    assert!(served.contains(&2) && served.len() < 50, "{served:?}");
+}
+
+#[test]
+fn a_thread_that_seldom_gets_a_turn_answers_as_many_reads_as_it_receives() {
+    let (mut thread, mut sent) = (Thread::new(), None);
+    thread.store = MemoryState::default();
+    for _ in 0..20 {
+        (0..1000).for_each(|connection| thread.receive(connection, 1));
+        if let Some(barrier) = sent {
+            thread.finish(barrier, Ok(pass(0)));
+        }
+        sent = thread.barrier();
+        thread.turn();
+        assert_eq!(thread.reads.open, 1000);
+    }
+}
+
+#[test]
+fn a_flood_is_shed_with_a_short_queue_and_a_quiet_connection_is_still_served() {
+    let (mut thread, mut quiet_served) = (Thread::new(), 0);
+    for millis in 0..3000 {
+        thread.now = Duration::from_millis(millis);
+        thread.receive(1, 100);
+        thread.receive(2, 1);
+        if let Some(barrier) = thread.barrier() {
+            thread.finish(barrier, Ok(pass(1)));
+        }
+        quiet_served += thread.turn().iter().filter(|it| **it == 2).count();
+    }
+    assert!(thread.reads.open < 500, "{}", thread.reads.open);
+    assert!(quiet_served > 2400, "{quiet_served}");
+}
