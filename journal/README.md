@@ -216,6 +216,8 @@ the next number.
 | 470 | [A backup's objects lie behind the disk's interface](decisions/470-objects-lie-behind-the-disk.md) | A base leaves the machine as it is fetched, and every restore is a fetch. |
 | 471 | [What the builders of a state share, and what they do not](decisions/471-what-the-builders-of-states-share.md) | Three builders remain. Uniting their parts fixed bugs, but saved no lines. |
 | 400 | [The steps of `make test` run side by side](decisions/400-the-steps-of-make-test.md) | One queue of tests, a test for each mutant, and a share of the CPU for each cluster. |
+| 430 | [Reads are served where their connections are](decisions/430-reads-leave-the-driver.md) | One barrier passes through the core for many reads. Writes beside heavy reads gain a sixth, and the target is missed. |
+| 431 | [One layout of threads measured worse](decisions/431-the-layout-of-threads.md) | So did one rule of busy time. The thresholds and the polling stay. |
 | 490 | [Many groups share one stream, and their votes have a second log](decisions/490-many-groups-on-one-log.md) | Summaries in turn replace checkpoints, and a loss gives each group a mark. |
 | 491 | [A lease that has lapsed stops the log](decisions/491-a-lapsed-lease-stops-the-log.md) | A frozen original stops when it wakes. |
 | 492 | [Catch-up reads run three pieces ahead](decisions/492-catch-up-reads.md) | 480 became 1,070 MB/s. Near the disk's limit, appends suffer. |

@@ -35,7 +35,8 @@ const READS_IN_A_ROW_MAX: usize = 16;
 const REQUEST_BYTES_MAX: usize = 2 << 10;
 /// The core paces its questions to the other members too. So a read should wait far less for its barrier than for those.
 const BARRIERS_PER_ROUND: usize = 4;
-/// Barriers count as this connection, so that they wait behind no client's calls.
+/// Barriers count as this connection, so that they wait behind no client's calls. Serializable ones count as the one
+/// before it, since all others wait while there is no leader.
 const BARRIER_CONNECTION: u64 = u64::MAX - 2;
 
 /// Names a barrier until it is answered.
@@ -169,7 +170,7 @@ impl<C> SharedReads<C> {
         waiting.sent.push_back((waiting.barriers, reads));
         Some(NewCall {
             client: client_for(BarrierId { is_serializable, number: waiting.barriers }),
-            connection: BARRIER_CONNECTION,
+            connection: BARRIER_CONNECTION - u64::from(is_serializable),
             operation: Operation::Barrier(Barrier { is_serializable }),
             allowance: Allowance::default(),
             timeout_ticks,
