@@ -7,7 +7,7 @@ four hand-offs. The drivers took 4.2 cores and the workers 2.6. An earlier proto
 
 ## The decision
 
-A client thread sends the core one *barrier* for the reads that it has received, and serves them itself once that has passed (`core/src/reads/shared.rs`).
+A client thread sends the core one *barrier* for the reads that it has received, and serves them itself once that has passed (`core/src/shared_reads`).
 
 - **The barrier is routed as a read of an empty range.** So no rule of safety and no message changes, and old members need know nothing. Where a read would be forwarded, the barrier fails, and its reads go to the core one by one.
 - **Only successes are answered there.** Any refusal, a miss of the cache and a scan of over 256 rows go to the core, marked as confirmed. So rights, quarantine, damage, stalls, costly attempts and long replies keep their one path.

@@ -36,7 +36,7 @@ Most other runs on those cores were spoilt by compilers beside them.
 
 **Nothing changes.** A fixed number of client threads lost: in every column, each further thread cost latency and CPU, until the fewer were saturated.
 
-We then built [one rule](431-one-rule.patch) in place of the three rates, the nap and the node's role. Connections never run on the driver. Their threads double when their tasks run for 80% of the time, up to half of the cores,
+We then built [one rule](431-one-rule.patch), on top of the shared reads, in place of the three rates, the nap and the node's role. Connections never run on the driver. Their threads double when their tasks run for 80% of the time, up to half of the cores,
 and are halved when the rest would stay under 70% at the recent peak. It lost three of four pairs of runs at the main job, on 14 cores whose neighbours ran compilers. The other build is `338e9e33`, so shared reads and the leader's batches differ too, and may share the blame.
 
 | p50 / p99 of writes, ms | `338e9e33` | With the one rule |

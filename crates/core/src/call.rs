@@ -9,8 +9,8 @@ use tidemark_kv::{
 use tidemark_log::{Index, Term};
 use tidemark_replica::{Change, DiskId, ELECTION_TICKS, InitRequest, Membership, Name, ProcessTag};
 
+use crate::barrier::{Barrier, Pass};
 use crate::failure::Failure;
-use crate::reads::{Barrier, Pass};
 use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation};
 
 /// How long a call may wait: five seconds at the default election timeout.

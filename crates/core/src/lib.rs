@@ -34,7 +34,8 @@
 //! | `router` | Moves each call between the components below, and holds early answers |
 //! | `writes` | On the leader: queues writes in batches, evaluates them, and waits for their commit |
 //! | `round` | Bounds the work for clients between two polls, so that heartbeats never wait long |
-//! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower. Its [`SharedReads`] run on the host's threads |
+//! | `reads` | Makes reads linearizable with ReadIndex, on the leader and on a follower |
+//! | `shared_reads`, `barrier` | Serve small reads on the host's threads, with one wait in the core for many |
 //! | `applying` | Shows committed entries to reads at once, and passes them to the store in batches |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
 //! | `chores` | On the leader: background work, which makes requests as a client would |
@@ -49,6 +50,7 @@ mod admin;
 mod admission;
 mod applying;
 pub mod archive;
+mod barrier;
 mod boot;
 mod call;
 mod chores;
@@ -70,6 +72,7 @@ mod replies;
 mod reply_memory;
 mod round;
 mod router;
+mod shared_reads;
 mod slow_leader;
 pub mod status;
 #[cfg(test)]
@@ -79,6 +82,7 @@ pub mod watchdog;
 mod writes;
 
 pub use self::admission::{Client, NewCall, Room};
+pub use self::barrier::{Barrier, Pass};
 pub use self::boot::{LogDirectory, Storage, examine_log};
 pub use self::call::{
     Allowance, Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Operation, Origin, Reply,
@@ -92,8 +96,9 @@ pub use self::node::Core;
 pub use self::output::Output;
 pub use self::pace::{CpuShares, CpuTime};
 pub use self::ping_message::PingMessage;
-pub use self::reads::{Barrier, BarrierId, Outcome, Pass, Read, SharedReads};
+pub use self::reads::Read;
 pub use self::replies::Replies;
 pub use self::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation, SMALL_REPLY_BYTES_MAX};
 pub use self::round::ROUND_COST_MAX;
+pub use self::shared_reads::{BarrierId, Outcome, SharedReads};
 pub use self::writes::{Drafting, Encoding, Evaluation, Limits};

@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use crate::api::backend::Backend;
 use crate::api::backend::logged_policy::LoggedPolicy;
 use crate::api::backend::users::UsersMark;
-use crate::api::connection::placement::{Answers, ClientThreads};
+use crate::api::placement::{Answers, ClientThreads};
 use crate::api::probes::Probes;
 use crate::api::{ApiServer, ClientListener};
 use crate::archiving::{ArchiveSources, Archiving};

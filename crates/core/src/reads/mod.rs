@@ -11,15 +11,13 @@
 //! | [`ReadIndexRequests`] | A follower | The leader sends its commit index, and a majority confirms its term |
 //! | [`ApplyWaits`] | Either | The state applies the read index |
 //!
-//! Most reads never come here. They wait among the [`SharedReads`] of their connection's thread, and one [`Barrier`]
+//! Most reads never come here. They wait among the [`SharedReads`](crate::SharedReads) of their connection's thread, and one [`Barrier`](crate::Barrier)
 //! goes through these waits for many.
 
 mod apply_waits;
-mod barrier;
 mod confirmations;
 mod past_reads;
 mod requests;
-mod shared;
 mod shown;
 
 use std::sync::Arc;
@@ -32,13 +30,12 @@ use tidemark_mutant::mutant;
 use tidemark_replica::Replica;
 
 pub(crate) use self::apply_waits::{ApplyWaits, Overdue, is_worth_waiting_for};
-pub use self::barrier::{Barrier, Pass};
 pub(crate) use self::confirmations::{Confirmations, Waiter};
 pub(crate) use self::past_reads::PastReads;
 use self::past_reads::history_missing;
 pub(crate) use self::requests::{ReadIndexRequests, Resolution};
-pub use self::shared::{BarrierId, Outcome, SharedReads};
 pub(crate) use self::shown::ShownByPeers;
+use crate::barrier::Pass;
 use crate::call::{Allowance, Answer, Call, Operation, Origin, Reply};
 use crate::failure::Failure;
 use crate::reply_memory::{PART_BYTES_MAX, ReplyMemory, Reservation};

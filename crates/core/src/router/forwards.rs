@@ -3,10 +3,10 @@
 use tidemark_replica::{DiskId, Name, Replica};
 
 use super::Router;
+use crate::barrier::Barrier;
 use crate::call::{Call, Operation, Origin};
 use crate::forwarding::{Envelope, LostForward};
 use crate::message::PeerMessage;
-use crate::reads::Barrier;
 
 impl Router {
     /// The leader, if it is another node and a message would reach it.

@@ -5,10 +5,11 @@ use tidemark_log::Index;
 use tidemark_replica::{Name, Replica};
 
 use super::{Router, context_of, unavailable};
+use crate::barrier::Pass;
 use crate::call::{CALL_TICKS_MAX, Call, Operation, Reply};
 use crate::message::PeerMessage;
 use crate::output::Output;
-use crate::reads::{self, Overdue, Pass, Read, ReadPath, Resolution, Waiter};
+use crate::reads::{self, Overdue, Read, ReadPath, Resolution, Waiter};
 
 impl Router {
     /// The state has stalled, so the leader is asked instead, if that is another node.

@@ -6,7 +6,6 @@
 
 pub(in crate::api) mod authority;
 pub(in crate::api) mod doorway;
-pub(crate) mod placement;
 pub(in crate::api) mod socket;
 
 use std::future::poll_fn;

@@ -1,7 +1,7 @@
 //! The API server: everything that a client or an operator can connect to.
 //!
 //! Clients' connections are served on the driver's thread, unless the node leads or is very busy: see
-//! `connection::placement`. Each connection has a budget of time for each turn. Whatever may take longer runs
+//! `placement`. Each connection has a budget of time for each turn. Whatever may take longer runs
 //! elsewhere: handshakes, watches, backups, probes and the rarer methods.
 //!
 //! A request passes through `connection`, `dispatch` and `services`, as a `call` whose memory is counted in `budget`.
@@ -16,6 +16,7 @@ mod dispatch;
 mod gateway;
 mod login;
 pub mod own;
+pub(crate) mod placement;
 pub(crate) mod probes;
 mod service;
 mod services;
@@ -29,10 +30,10 @@ use std::time::{Duration, Instant};
 use call::requester::{Credentials, Requester};
 use connection::Connection;
 use connection::doorway::{self, Protocol};
-use connection::placement::Placement;
 use dispatch::Dispatcher;
 use futures_util::future::BoxFuture;
 use gateway::{Gateway, GatewayThread};
+use placement::Placement;
 use probes::Probes;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};

@@ -133,7 +133,7 @@ impl Policy {
     }
 
     /// A node that sheds has a standing queue, so a quicker hand-off gains nothing, and it may need every core.
-    /// See journal/decisions/144-no-polling-while-shedding.md. The same holds in a [rush](crate::api::connection::placement).
+    /// See journal/decisions/144-no-polling-while-shedding.md. The same holds in a [rush](crate::api::placement).
     pub fn note_heavy_load(&mut self, now: Instant) {
         self.paused_until = self.paused_until.max(now + PAUSE_MIN);
     }

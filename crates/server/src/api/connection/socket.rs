@@ -5,7 +5,7 @@
 //! - It can be *corked*, and then collects small writes. h2 flushes after every message of 256 bytes
 //!   or more, so each such reply would take one system call, and its trailers another.
 //! - It has a budget for each turn, so that no client can keep the driver's thread from the others.
-//! - It follows its connection from [one thread to another](crate::api::connection::placement).
+//! - It follows its connection from [one thread to another](crate::api::placement).
 //! - It rewrites [a malformed header](crate::api::connection::authority) that some clients send.
 
 use std::future::poll_fn;

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::api::backend::Backend;
 use crate::api::call::caller::{Caller, Terms};
 use crate::api::call::shutting_down;
-use crate::api::connection::placement::{Placement, THREADS_MAX};
+use crate::api::placement::{Placement, THREADS_MAX};
 use crate::observe::metrics::Metrics;
 use crate::workers::pool::abort_on_panic;
 

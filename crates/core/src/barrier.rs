@@ -13,10 +13,10 @@ use tidemark_log::Index;
 
 use crate::failure::Failure;
 
-/// What some reads ask of the core together. Only [`SharedReads`](super::SharedReads) makes one.
+/// What some reads ask of the core together. Only [`SharedReads`](crate::SharedReads) makes one.
 #[derive(Clone, Copy, Debug)]
 pub struct Barrier {
-    pub(super) is_serializable: bool,
+    pub(crate) is_serializable: bool,
 }
 
 impl Barrier {
@@ -55,29 +55,29 @@ impl Pass {
     }
 
     /// Its reads show this entry, or a later one.
-    pub(super) fn shown(&self) -> Index {
+    pub(crate) fn shown(&self) -> Index {
         self.at_least.max(self.patch.through())
     }
 
     /// See [`Patch::for_another_view`].
-    pub(super) fn for_another_view(&self) -> Self {
+    pub(crate) fn for_another_view(&self) -> Self {
         Self { patch: self.patch.for_another_view(), ..*self }
     }
 
     /// The rows of one request's keys, if they suffice. See [`Patch::alone`].
-    pub(super) fn alone(&self, bytes_max: usize) -> Option<impl View> {
+    pub(crate) fn alone(&self, bytes_max: usize) -> Option<impl View> {
         self.patch.alone(bytes_max)
     }
 
     /// The state that its reads see. The store may have been replaced since the pass was given, and be older than it was.
-    pub(super) fn over<'a>(&'a self, store: &'a impl View) -> Result<impl View, Refusal> {
+    pub(crate) fn over<'a>(&'a self, store: &'a impl View) -> Result<impl View, Refusal> {
         if store.applied().index < self.at_least {
             return Err(Refusal::StateUnreadable);
         }
         Ok(self.patch.over(store))
     }
 
-    pub(super) fn read(
+    pub(crate) fn read(
         &self,
         state: &impl View,
         request: &Request,

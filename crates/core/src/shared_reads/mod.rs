@@ -1,4 +1,4 @@
-//! Serves reads on the thread that holds their connections, so that the core sees one [barrier](super::barrier) for many.
+//! Serves reads on the thread that holds their connections, so that the core sees one [barrier](crate::barrier) for many.
 //!
 //! A read waits for a barrier that is sent after it has arrived. Once that has passed, the connections take turns, so a
 //! greedy one slows only itself. A flood is shed by the same [limit](ReadLimit) as in the core.
@@ -14,8 +14,8 @@ use tidemark_kv::{Cost, EncodedResponse, Meter, OnMiss, Request, View};
 use tidemark_mutant::mutant;
 use tidemark_replica::{ELECTION_TICKS, is_worth_a_round};
 
-use super::barrier::{Barrier, Pass};
 use crate::admission::{NewCall, ReadLimit};
+use crate::barrier::{Barrier, Pass};
 use crate::call::{Allowance, Answer, Operation, Reply};
 use crate::failure::Failure;
 use crate::round::Round;
