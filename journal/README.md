@@ -218,6 +218,9 @@ the next number.
 | 400 | [The steps of `make test` run side by side](decisions/400-the-steps-of-make-test.md) | One queue of tests, a test for each mutant, and a share of the CPU for each cluster. |
 | 430 | [Reads are served where their connections are](decisions/430-reads-leave-the-driver.md) | One barrier passes through the core for many reads. Writes beside heavy reads gain a sixth, and the target is missed. |
 | 431 | [One layout of threads measured worse](decisions/431-the-layout-of-threads.md) | So did one rule of busy time. The thresholds and the polling stay. |
+| 440 | [The load has surges, hot keys, lost claims and sales of any size](decisions/440-loads-of-any-shape.md) | Each unit of a capacity is checked. |
+| 441 | [A stream carries many requests in a message](decisions/441-the-batched-stream.md) | It saves a fifth to a third of the CPU time, and misses 200,000 writes/s. The leader is not the best node at the peak. |
+| 442 | [`Add` fails the whole request when it is out of bounds](decisions/442-add.md) | 40,000 sales a second from one key, where swaps made 80. |
 | 490 | [Many groups share one stream, and their votes have a second log](decisions/490-many-groups-on-one-log.md) | Summaries in turn replace checkpoints, and a loss gives each group a mark. |
 | 491 | [A lease that has lapsed stops the log](decisions/491-a-lapsed-lease-stops-the-log.md) | A frozen original stops when it wakes. |
 | 492 | [Catch-up reads run three pieces ahead](decisions/492-catch-up-reads.md) | 480 became 1,070 MB/s. Near the disk's limit, appends suffer. |

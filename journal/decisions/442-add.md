@@ -40,3 +40,10 @@ We ran three nodes of `5eeee02e`, rolled them one by one, and finished the upgra
 
 The evaluator's random tests of prepared writes, of the overlay and of drafts have further seeds with `Add`. The simulator sells a capacity out while leaders fail, and catches both `AddIgnoresBounds` and `IgnoreOverlay` there.
 On real processes, 72 buyers record every answer through six lost leaders. The record must explain each event of a watch of the key, and each stored order.
+
+## What it gains
+
+On 32 quiet cores with emulated fast disks, 100 connections made 40,000 sales a second from one key, each with its booking, at a p50 / p99 of 2.22 / 3.77 ms. Through the stream that was 2.69 / 4.32 ms. Each is one run of 4 s at `cdb79592`, and a tenth of the orders were claims that lost.
+
+Nearly every sale finds its key changed since it was prepared, so the leader's driver evaluates it again. That meets the target, and will be the limit on the rate of one key.
+With `small` values through streams at the followers, on 15 busy cores and tmpfs, 80,000 orders a second had 2.6 / 6.1 ms. All of 120,000 a second were served too, at 6.5 / 14.1 ms, and the driver took 6.1 µs for each. Each is one run of 3 s.

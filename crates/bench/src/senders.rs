@@ -81,7 +81,7 @@ impl SenderPool {
         Ok(pool)
     }
 
-    /// Opens about so many batched streams. Each prefers another endpoint, if none leads.
+    /// Opens about so many batched streams. Each has another endpoint first.
     pub(crate) fn connect_streams(
         config: &tidemark_client::Config,
         streams: usize,

@@ -57,13 +57,23 @@ pub struct Config {
     pub timeout: Duration,
     /// Whether a call is sent again after a node has refused it for a passing reason, such as overload. It is by default.
     pub retries: bool,
+    /// Whether it looks for the leader, as it does by default. That takes the least CPU time in all. Without this it stays
+    /// at the first endpoint that answers, so that many clients can share the work among the nodes.
+    pub follows_leader: bool,
 }
 
 impl Config {
     /// The default settings for these nodes.
     pub fn new(endpoints: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let endpoints = endpoints.into_iter().map(Into::into).collect();
-        Self { endpoints, tls: None, login: None, timeout: Duration::from_secs(5), retries: true }
+        Self {
+            endpoints,
+            tls: None,
+            login: None,
+            timeout: Duration::from_secs(5),
+            retries: true,
+            follows_leader: true,
+        }
     }
 }
 

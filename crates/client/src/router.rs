@@ -43,10 +43,10 @@ pub(crate) async fn run(config: Config, queue: Arc<Queue>) {
     loop {
         let mut stream = match better {
             Some(stream) => stream,
-            None => connect(&nodes, &queue).await,
+            None => connect(&nodes, &queue, config.follows_leader).await,
         };
         queue.set_route(Ok(stream.node.address().to_owned()));
-        better = serve(&mut stream, &nodes, &queue, config.timeout).await;
+        better = serve(&mut stream, &nodes, &queue, &config).await;
         if better.is_none() {
             queue.set_route(Err(format!("the stream to {} has ended", stream.node.address())));
         }
@@ -55,10 +55,16 @@ pub(crate) async fn run(config: Config, queue: Arc<Queue>) {
 }
 
 /// Tries until some node answers. Calls need not wait out a refusal that will last, such as that of a password.
-async fn connect(nodes: &[Node], queue: &Queue) -> Stream {
+async fn connect(nodes: &[Node], queue: &Queue, follows_leader: bool) -> Stream {
     let mut pause = HURRIED;
     loop {
-        let error = match search(nodes.to_vec(), HURRIED).await {
+        let error = match search(
+            nodes.to_vec(),
+            if follows_leader { HURRIED } else { UNHURRIED },
+            follows_leader,
+        )
+        .await
+        {
             Ok(stream) => return stream,
             Err(error) => error,
         };
@@ -81,15 +87,22 @@ async fn connect(nodes: &[Node], queue: &Queue) -> Stream {
     }
 }
 
-/// Opens a stream to each node. Returns the first of a leader, or else that of the earliest node which has answered.
-async fn search(nodes: Vec<Node>, patience: Duration) -> Result<Stream, CallError> {
+/// Opens a stream to each node. Returns that of a leader or of the first node, as `follows_leader` says, or else
+/// that of the earliest node which has answered.
+async fn search(
+    nodes: Vec<Node>,
+    patience: Duration,
+    follows_leader: bool,
+) -> Result<Stream, CallError> {
     let open = |(place, node)| async move { (place, Stream::open(node).await) };
     let mut opening: JoinSet<_> = nodes.into_iter().enumerate().map(open).collect();
     let (mut found, mut error) = (Vec::new(), None);
     let mut deadline = Instant::now() + Duration::from_hours(24);
     while let Ok(Some(Ok((place, outcome)))) = timeout_at(deadline, opening.join_next()).await {
         match outcome {
-            Ok(stream) if stream.is_leader => return Ok(stream),
+            Ok(stream) if (if follows_leader { stream.is_leader } else { place == 0 }) => {
+                return Ok(stream);
+            }
             Ok(stream) => {
                 deadline = deadline.min(Instant::now() + patience);
                 found.push((place, stream));
@@ -110,9 +123,9 @@ async fn serve(
     stream: &mut Stream,
     nodes: &[Node],
     queue: &Queue,
-    timeout: Duration,
+    config: &Config,
 ) -> Option<Stream> {
-    let mut scout = Scout::new(stream, nodes);
+    let mut scout = Scout::new(stream, nodes, config.follows_leader);
     let mut looks = interval(LOOK_INTERVAL);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut gathering, mut is_gathering) = (pin!(sleep(Duration::ZERO)), false);
@@ -141,9 +154,9 @@ async fn serve(
                     return Some(better);
                 }
             }
-            _ = looks.tick(), if stream.open_count() > 0 || !stream.is_leader => {
+            _ = looks.tick(), if stream.open_count() > 0 || scout.wants_leader(stream) => {
                 // A node answers every request by its deadline.
-                if stream.silence() > timeout.saturating_add(SILENCE_MAX) {
+                if stream.silence() > config.timeout.saturating_add(SILENCE_MAX) {
                     stream.abandon("it is silent");
                 }
                 scout.look(stream);
@@ -159,6 +172,7 @@ async fn serve(
 /// never be finished. So a silent node is *pinged*, by opening another stream to it.
 struct Scout {
     others: Vec<Node>,
+    follows_leader: bool,
     searching: JoinSet<Result<Stream, CallError>>,
     searched_at: Option<Instant>,
     pause: Duration,
@@ -168,19 +182,24 @@ struct Scout {
 }
 
 impl Scout {
-    fn new(used: &Stream, nodes: &[Node]) -> Self {
+    fn new(used: &Stream, nodes: &[Node], follows_leader: bool) -> Self {
         Self {
             others: nodes
                 .iter()
                 .filter(|it| it.address() != used.node.address())
                 .cloned()
                 .collect(),
+            follows_leader,
             searching: JoinSet::new(),
             searched_at: None,
             pause: LOOK_INTERVAL,
             pinging: JoinSet::new(),
             is_unreachable: false,
         }
+    }
+
+    fn wants_leader(&self, used: &Stream) -> bool {
+        self.follows_leader && !used.is_leader
     }
 
     /// Begins a search, if one is due.
@@ -193,11 +212,14 @@ impl Scout {
         let pause = self.pause.min(if is_troubled { SILENCE_MAX } else { SEARCH_PAUSE_MAX });
         let is_due =
             self.searching.is_empty() && self.searched_at.is_none_or(|at| at.elapsed() >= pause);
-        if !is_due || (used.is_leader && !is_troubled) {
+        if !is_due || !(is_troubled || self.wants_leader(used)) {
             return;
         }
-        self.searching
-            .spawn(search(self.others.clone(), if is_troubled { HURRIED } else { UNHURRIED }));
+        self.searching.spawn(search(
+            self.others.clone(),
+            if is_troubled { HURRIED } else { UNHURRIED },
+            self.follows_leader,
+        ));
         if is_silent && self.pinging.is_empty() {
             let node = used.node.with_timeout(PING_TIMEOUT);
             self.pinging.spawn(async {
@@ -220,6 +242,6 @@ impl Scout {
             return Some(found);
         }
         let leads = found.is_leader && found.term >= used.term + u64::from(used.is_leader);
-        (leads || (was_unavailable && !used.is_leader)).then_some(found)
+        ((leads && self.follows_leader) || (was_unavailable && !used.is_leader)).then_some(found)
     }
 }

@@ -37,12 +37,18 @@ pub struct Plan {
     pub connections: usize,
     // Off by default, because stock clients make single calls, and etcd has no such stream. It saves the nodes the work for
     // each call. Turn it on to measure Tidemark's own client. See journal/decisions/441-the-batched-stream.md.
-    /// Send through Tidemark's batched stream, with its own client, which follows the leader.
+    /// Send through Tidemark's batched stream, with its own client.
     #[arg(long, conflicts_with = "health_check")]
     pub stream: bool,
-    /// The number of those streams, which take the place of --connections. Each sending thread has one at least.
-    #[arg(long, default_value_t = 8, value_name = "N", requires = "stream")]
+    /// The number of those streams, which take the place of --connections, and go round the nodes. Each sending thread has one at least.
+    #[arg(long, default_value_t = 10, value_name = "N", requires = "stream")]
     pub streams: usize,
+    // Off by default, because the leader's driver then limits the rate: it served 150,000 small writes/s in place of
+    // 199,000. It saved an eighth of the CPU time at 100,000/s. Turn it on to measure the client's own default. See
+    // journal/decisions/441-the-batched-stream.md.
+    /// Send every stream to the leader.
+    #[arg(long, requires = "stream")]
+    pub follow_leader: bool,
     // Off by default, because a stock client does not do it. It avoids a node on a new disk, at
     // which 11% of all writes failed in one run without it. Turn it on to measure clients behind a
     // load balancer. See journal/decisions/016-bench-sender.md.
@@ -145,6 +151,7 @@ impl Plan {
         let mut config = tidemark_client::Config::new(&self.endpoints);
         (config.tls, config.login) = (self.tls()?, self.user.clone());
         (config.timeout, config.retries) = (self.timeout(), false);
+        config.follows_leader = self.follow_leader;
         Ok(config)
     }
 

@@ -283,6 +283,27 @@ async fn no_call_of_the_client_fails_while_its_nodes_are_restarted() {
     }
 }
 
+#[tokio::test]
+async fn a_client_that_does_not_follow_the_leader_stays_at_its_first_node_while_that_serves() {
+    let mut cluster = Cluster::start(3, "").await;
+    let (follower, mut config) = (cluster.follower().await, config(&cluster));
+    config.endpoints.swap(0, follower);
+    config.follows_leader = false;
+    let used = Some(cluster.nodes[follower].client.clone());
+    // It takes another node if the first is slow to answer.
+    let connect = async || {
+        let client = Client::new(config.clone());
+        open(&client).await;
+        if client.endpoint() == used { Ok(client) } else { Err(client.endpoint()) }
+    };
+    let client = eventually("the first node", connect).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert_eq!(client.endpoint(), used);
+    cluster.nodes[follower].stop().await;
+    open(&client).await;
+    assert_ne!(client.endpoint(), used);
+}
+
 /// The other nodes still hear the leader, so none is elected.
 #[tokio::test]
 async fn the_client_turns_to_a_follower_if_only_its_own_way_to_the_leader_is_cut() {
@@ -404,7 +425,7 @@ async fn add_is_served_as_json_and_a_misspelt_bound_is_refused() {
 #[tokio::test]
 async fn bench_sells_a_capacity_out_by_single_calls_and_through_the_stream() {
     let cluster = Cluster::start(3, "").await;
-    for way in ["", "--stream"] {
+    for way in ["", "--stream", "--stream --follow-leader"] {
         let load = "--rate 500 --seconds 2 --scans 0.2 --mix sales=4,claims,new,hot --capacity 100 --timeout-ms 60000";
         let report =
             tidemark(&format!("bench --endpoints {} {load} {way} --json", cluster.endpoints()))
