@@ -57,3 +57,5 @@ The host stole 66 to 125 s in each of those runs, and more from the old build, w
 
 The generator's first state had 16 bits at the bottom too, since RocksDB gives a table that is written outside the database a reason of its own. Its filters overflowed the cache, and the first runs showed no gain.
 We found that only when the small program printed 0.26% of false positives. The generator now checks the size.
+
+With the default limit, the server at first resized the cache up to 250 ms after the warming had begun, by when much of it had passed through. A node that was ready had 704 MiB of memory, and now has 1,974. The store makes that room itself.

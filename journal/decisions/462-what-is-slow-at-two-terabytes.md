@@ -1,6 +1,6 @@
 # 462. What is still slow at 2 TB
 
-The target is a p99 of at most 1.25 times that of 12 million keys. **It is missed, by a factor of three.**
+The target is a p99 of at most 1.25 times that of 12 million keys. **It is missed, by a factor of two to three.**
 
 ## The runs
 
@@ -11,9 +11,9 @@ and [461](461-filters-and-their-memory.md), and also the new batches and the new
 |---|---|---|---|
 | 20,000/s | 12 million keys | | 0.58 / 1.30 |
 | | 2 TB, not compacting | 1.09 / 2.94 | 1.21 / 4.19; 1.09 / 3.21 |
-| | 2 TB, compacting | 1.14 / 3.50 | 1.35 / 5.18; 1.31 / 5.15 |
+| | 2 TB, compacting | 1.14 / 3.50; 1.11 / 3.84 | 1.35 / 5.18; 1.31 / 5.15; 1.25 / 4.54 |
 | 40,000/s from the moment that it is ready | 2 TB | Not compacting: 6.2 / 2,007, with 32,431 refused | Compacting: 10.3 / 35, with none refused |
-| 40,000/s with no old keys | 2 TB | Not compacting: 0.80 / 2.35 | Compacting: 0.85 / 2.38 |
+| 40,000/s with no old keys | 2 TB | Not compacting: 0.80 / 2.35 | Compacting, with the default limit: 0.85 / 2.38 |
 | Ready after a cold start | 2 TB | 1.0 to 1.1 s | 1.8 s, and 10 to 17 s when starved of cores |
 
 The state with the new filters begins to compact at once, since its upper levels are now just over RocksDB's targets. That is how a real one runs, but **compare two builds on the same state.**

@@ -34,6 +34,8 @@ use crate::workers::scrub::ScrubConfig;
 /// member's machine was off and never refused a connection.
 const LISTEN_BEFORE_INIT: Duration = Duration::from_millis(1500);
 const MIB: usize = 1 << 20;
+/// What a node takes at its peak rate besides the block cache, however large its limit is.
+const BUSY_NODE_BYTES: u64 = 1152 << 20;
 /// Further writes wait for a place. This is enough for 250,000 writes/s through one node at 12 ms each.
 const OPEN_WRITES_MAX: usize = 3072;
 /// However slow commits are, the leader has this many writes under way. At 50 ms each, that is 40,000 writes/s.
@@ -129,6 +131,8 @@ impl Config {
             garbage_bytes_min,
             collection_debt_bytes_max,
             file_bytes_max,
+            grown_cache_bytes_max: (self.grown_resident_bytes_max / 4 * 3)
+                .saturating_sub(BUSY_NODE_BYTES),
             history: self.history_retention,
             ..config
         }

@@ -38,8 +38,10 @@ pub(crate) struct Backlog {
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
     /// The memory for memtables, buffered blobs and the block cache. Indexes and filters are kept in that cache,
-    /// so the limit holds for a state of any size, unless the cache is [resized](crate::BlockCache). It does not include the page cache.
+    /// so the limit holds for a state of any size, unless the cache may grow. It does not include the page cache.
     pub memory_bytes: usize,
+    /// The size to which the block cache may grow beyond its share of that, to hold all filters and indexes.
+    pub grown_cache_bytes_max: u64,
     /// Half of this many tables are kept open. A read of any other has to open it first.
     pub open_files_max: usize,
     /// The same for blob files, each of which takes two descriptors.
@@ -89,6 +91,7 @@ impl StoreConfig {
         let descriptors_left = (files_allowed / 4).saturating_sub(open_files_max / 2);
         Self {
             memory_bytes,
+            grown_cache_bytes_max: 0,
             open_files_max,
             // An open blob file holds about 3 KB in the kernel.
             open_blob_files_max: (memory_bytes / (32 * KIB)).min(descriptors_left / 2).max(8),

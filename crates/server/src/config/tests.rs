@@ -57,6 +57,13 @@ fn a_small_memory_limit_takes_the_room_for_the_largest_calls_from_the_state() {
 }
 
 #[test]
+fn a_given_memory_limit_lets_the_cache_grow_only_into_what_a_busy_node_leaves() {
+    let grown_mib = |more| config(more).unwrap().for_store().grown_cache_bytes_max >> 20;
+    let limits = ["--memory-limit 256MiB", "--memory-limit 2GiB", "--memory-limit 4GiB"];
+    assert_eq!(limits.map(grown_mib), [0, 384, 1920]);
+}
+
+#[test]
 fn only_a_limit_below_512_mib_is_too_small_to_keep_freed_memory() {
     let is_short = |more| config(more).unwrap().is_short_of_memory();
     assert!(is_short("--memory-limit 511MiB"));

@@ -34,9 +34,6 @@ const CACHE_SHARE_MIN: f64 = 1.0 / 8.0;
 /// It regains this much at each look, and so all in about six seconds.
 const CACHE_SHARE_STEP: f64 = 1.0 / 256.0;
 
-/// What a node takes at its peak rate besides the cache, however large its limit is.
-const BUSY_NODE_BYTES: u64 = 1152 << 20;
-
 /// Like the memory that it is measured against, it belongs to the process.
 static LIMIT_GROWTH_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -56,8 +53,10 @@ pub fn counted_bytes() -> Option<u64> {
 async fn size_cache(limit_bytes: u64, grown_bytes_max: u64, cache: BlockCache) {
     let mut share = 1.0;
     loop {
-        let (full_bytes, growth_bytes) =
-            grown_sizes((cache.usual_bytes(), cache.wanted_bytes()), limit_bytes, grown_bytes_max);
+        let full_bytes = cache.wanted_bytes();
+        // The cache counts against three quarters of the limit.
+        let growth_bytes =
+            ((full_bytes - cache.usual_bytes()) / 3 * 4).min(grown_bytes_max - limit_bytes);
         LIMIT_GROWTH_BYTES.store(growth_bytes, Relaxed);
         let counted_bytes = counted_bytes().unwrap_or(0);
         share = next_cache_share((share, full_bytes), counted_bytes, limit_bytes);
@@ -65,12 +64,6 @@ async fn size_cache(limit_bytes: u64, grown_bytes_max: u64, cache: BlockCache) {
         let is_far = counted_bytes < limit_bytes / 2 && share >= 1.0;
         tokio::time::sleep(if is_far { FAR_PAUSE } else { NEAR_PAUSE }).await;
     }
-}
-
-/// The size of the cache while memory is plentiful, and what the limit grows by for that.
-fn grown_sizes((usual, wanted): (u64, u64), limit_bytes: u64, grown_bytes_max: u64) -> (u64, u64) {
-    let full = wanted.min((grown_bytes_max / 4 * 3).saturating_sub(BUSY_NODE_BYTES)).max(usual);
-    (full, ((full - usual) / 3 * 4).min(grown_bytes_max - limit_bytes))
 }
 
 /// Freed memory goes back to the system from three quarters of the limit on. The cache yields only if that is not enough,
@@ -211,19 +204,6 @@ mod tests {
             scan.lacks_room()
         };
         assert_eq!([240, 250].map(lacks_room_at), [false, true]);
-    }
-
-    #[test]
-    fn the_cache_grows_for_filters_within_the_limit_and_a_default_limit_grows_with_it() {
-        let mib = |usual, wanted, limit, grown_max| {
-            let sizes = grown_sizes((usual * MIB, wanted * MIB), limit * MIB, grown_max * MIB);
-            (sizes.0 / MIB, sizes.1 / MIB)
-        };
-        assert_eq!(mib(371, 371, 2048, 16_384), (371, 0));
-        assert_eq!(mib(371, 1871, 2048, 16_384), (1871, 2000));
-        assert_eq!(mib(371, 9000, 2048, 4096), (1920, 2048));
-        assert_eq!(mib(1190, 9000, 4096, 4096), (1920, 0));
-        assert_eq!(mib(10, 9000, 256, 256), (10, 0));
     }
 
     #[test]

@@ -12,17 +12,22 @@ use crate::rows::rocks::options::block_cache_bytes;
 pub struct BlockCache {
     cache: Cache,
     usual_bytes: u64,
+    grown_bytes_max: u64,
     index_bytes: Arc<AtomicU64>,
 }
 
 impl BlockCache {
     pub(crate) fn new(cache: Cache, config: &StoreConfig) -> Self {
-        Self { cache, usual_bytes: block_cache_bytes(config) as u64, index_bytes: Arc::default() }
+        let (usual_bytes, grown_bytes_max) =
+            (block_cache_bytes(config) as u64, config.grown_cache_bytes_max);
+        Self { cache, usual_bytes, grown_bytes_max, index_bytes: Arc::default() }
     }
 
-    /// Notes the size of all filters and indexes.
+    /// Notes the size of all filters and indexes. The first time, it makes room for them at once, since they are about to be read.
     pub(crate) fn note_index_bytes(&self, bytes: u64) {
-        self.index_bytes.store(bytes, Relaxed);
+        if self.index_bytes.swap(bytes, Relaxed) == 0 && self.wanted_bytes() > self.usual_bytes {
+            self.resize(self.wanted_bytes());
+        }
     }
 
     /// Its share of the store's memory, which is its size at first.
@@ -30,9 +35,10 @@ impl BlockCache {
         self.usual_bytes
     }
 
-    /// The size at which it holds all filters and indexes, with a quarter more for its own records and for rows.
+    /// The size at which it holds all filters and indexes, with a quarter more for its own records and for rows,
+    /// as far as it may grow.
     pub fn wanted_bytes(&self) -> u64 {
-        self.usual_bytes.max(self.index_bytes.load(Relaxed) / 4 * 5)
+        (self.index_bytes.load(Relaxed) / 4 * 5).min(self.grown_bytes_max).max(self.usual_bytes)
     }
 
     /// Frees at once what no longer fits.
@@ -41,4 +47,17 @@ impl BlockCache {
             self.cache.set_capacity(bytes as usize);
         }
     }
+}
+
+#[test]
+fn it_has_room_for_a_large_states_filters_before_anybody_resizes_it() {
+    let capacity_mib = |grown_mib_max: u64, index_mib: u64| {
+        let config =
+            StoreConfig { grown_cache_bytes_max: grown_mib_max << 20, ..StoreConfig::default() };
+        let cache = BlockCache::new(crate::rows::rocks::options::block_cache(&config), &config);
+        cache.note_index_bytes(index_mib << 20);
+        cache.cache.capacity() >> 20
+    };
+    assert_eq!([100, 1200, 9000].map(|it| capacity_mib(1920, it)), [371, 1500, 1920]);
+    assert_eq!(capacity_mib(0, 9000), 371);
 }
