@@ -39,10 +39,17 @@ One cluster on 32 quiet cores switched between the variants every 500 ms, on fas
 
 **The target of 5 ms for both is missed by far.** The median write gains a sixth, and no CPU is saved. These runs were made before the fix below.
 
+The finished build then ran in turn with `338e9e33`, on 14 cores whose neighbours ran compilers. The leader's batches differ too. **With scans it was slower,** on cores that both builds saturated.
+
+| p50 / p99 of writes, ms | `338e9e33` | Finished |
+|---|---|---|
+| 40,000/s | 2.5 / 7.9, 2.1 / 7.0 | 2.2 / 7.9, 2.3 / 6.9 |
+| 20,000/s with 4.5 reads and half a scan each; the sender was late | 5.2 / 13, 6.8 / 18 | 6.1 / 24, 7.3 / 48 |
+
 ## Wrong guesses
 
 - **That a turn of a fixed length would do.** A thread first served about 40 reads between two passes over its sockets. With too little CPU, it then spent its time on receiving, and answered none of 30,000 reads/s within their 2 s.
   That is probably the prototype's 200 ms, and the p99 of 24.5 above. A turn now grows with the reads that have arrived since the last. A thread that lacks time so slows its busiest sockets, and only costly reads queue and are shed.
-- **That short scans would mostly hit the cache.** With half a scan for each write on 14 crowded cores, their workers still took 0.9 cores, against 1.2 before. We suppose that one of ten values is nearly always cold, since sealed segments leave the page cache.
-  Such a scan is begun twice. [Those runs](431-the-layout-of-threads.md#the-decision) were slower than before, with other changes in them, so **no gain for scans has been shown.**
+- **That short scans would mostly hit the cache.** In the runs above their workers still took 0.8 cores, against 1.1 before, and the client threads took 0.9 more. We suppose that one of ten values is nearly always cold,
+  since sealed segments leave the page cache. Such a scan is begun twice. A thread could stop trying scans while most of them miss, which is not built.
 - **That the driver was what reads cost.** It was a small part. See [decision 431](431-the-layout-of-threads.md) for where the time goes.
