@@ -71,6 +71,16 @@ The runbook first had a loop of `jq` and `curl`. But the hard part is not the lo
 It is `tidemark-backup`, and not `backup`, since an older cluster may have a role of that name, which an upgrade must not empower. A new kind of permission would have been invisible to `etcdctl`.
 The backup call passed on every request of a state transfer, including the one by which a member reports differing rows, which makes a node refuse keys. That was harmless while only root could call. It is now refused.
 
+## What the tests found
+
+| Fault | Found by | Rule now |
+|---|---|---|
+| A rolled-back cluster was still named as the writer, and uploaded runs before it had compared the anchor. No manifest took them | A real cluster | No upload before the anchor is known to be ours |
+| A backup without the right to read entries went round for ever, since each good look cleared the failure of the comparison | A real cluster | Each kind of job has its own failure |
+| Just after the first base, the nearest mark below a time could be one from 1970 | A unit test | A mark far before the first base does not count |
+| A member that had seen another history kept its alarm after its own cluster had taken the archive over | Seed 220 of the simulator | It compares each new anchor. Only one that its log has dropped leaves the verdict standing |
+| A lost reply to the night's last create left an alarm until the next write | Reading. The simulator's clusters never rested, and now half of them do | A failure that does not recur is forgotten after a minute |
+
 ## What it costs
 
 - 121 more packages in `Cargo.lock`. S3 uses `ring` for TLS and for signing, so there is no second provider and no `cmake`.
@@ -81,4 +91,5 @@ The backup call passed on every request of a state transfer, including the one b
 - An interrupted base starts again, and a new writer does not take over its objects.
 - `export` builds the whole state, although it needs only the tables and the values of one prefix.
 - A new base checks that the objects which it shares exist, but does not read them. Only `archive verify` finds one that has rotted.
+- Once a log has dropped the anchor, its member cannot tell a clone's archive from its own. So a clone can take over after a gap, while the original is silent, or add a backup. Each stretch still restores one history.
 - The archive does not record a relaxed cluster's `possible_loss`. It holds the history that survived.

@@ -17,6 +17,8 @@ use crate::seal::Seal;
 const THREADS: usize = 4;
 /// A manifest that is listed may be deleted before it is read, if the reader pauses.
 const LOOKS_MAX: usize = 3;
+/// A failure at the start is more likely a wrong address than an outage, so it is reported soon.
+const FIRST_TRIES_MAX: usize = 5;
 /// A restore or a base takes hours, and outlasts an outage of this length.
 const OUTAGE_MAX: Duration = Duration::from_mins(2);
 const OUTAGE_PAUSE: Duration = Duration::from_millis(500);
@@ -49,7 +51,10 @@ impl Archive {
 
     /// The newest manifest.
     pub fn manifest(&self) -> Result<Manifest, ArchiveError> {
-        self.newest(None)?.ok_or_else(|| {
+        let is_passing = |it: &Result<_, _>| matches!(it, Err(ArchiveError::Unavailable(_)));
+        let mut tries = std::iter::repeat_with(|| self.newest(None)).take(FIRST_TRIES_MAX - 1);
+        let newest = tries.find(|it| !is_passing(it)).unwrap_or_else(|| self.newest(None))?;
+        newest.ok_or_else(|| {
             ArchiveError::Refused("there is no archive: it has no manifest".to_owned())
         })
     }

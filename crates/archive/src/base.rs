@@ -32,7 +32,7 @@ impl Objects for Archive {
 }
 
 impl Archive {
-    fn stored(&self, id: ObjectId) -> Result<StoredBackup, ArchiveError> {
+    pub(crate) fn stored(&self, id: ObjectId) -> Result<StoredBackup, ArchiveError> {
         let name = base_object_name(id);
         Ok(StoredBackup::decode(&self.object(&name, id)?, Path::new(&name))?)
     }
@@ -186,7 +186,7 @@ impl Archive {
         names.sort_unstable();
         let folder_of = |name: &str| name.rsplit_once('/').unwrap_or_default().0.to_owned();
         for wanted in names.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
-            let mut found = self.bucket.names(&folder_of(&wanted[0]))?;
+            let mut found = patiently(|| self.bucket.names(&folder_of(&wanted[0])))?;
             found.sort_unstable();
             if let Some(missing) = wanted.iter().find(|it| found.binary_search(it).is_err()) {
                 return Ok(Err(ArchiveError::Missing(missing.clone())));

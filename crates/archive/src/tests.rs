@@ -65,7 +65,7 @@ fn archive(times: &[u64], seal: &Seal) -> (TempDir, Archive) {
         store: StoreConfig::small(),
     };
     Writer::open(config).unwrap().run(Arc::new(Listed(model.log)), |archiver, now| {
-        assert_eq!(archiver.failures(), []);
+        assert_eq!(archiver.failures().next(), None);
         (archiver.report(now).archived_index == last).then_some(())
     });
     (dir, Archive::open(&location, seal.clone()).unwrap())

@@ -72,6 +72,13 @@ impl Writer {
         })
     }
 
+    /// The [state](tidemark_store::Store::source) that the last base was taken from, if that can be read. A base
+    /// from the same state need not send its unchanged tables again.
+    pub fn source_of_last_base(&self) -> Option<u64> {
+        let id = self.archive.newest(None).ok()??.bases.last()?.object?;
+        Some(self.archive.stored(id).ok()?.listing().source)
+    }
+
     /// Archives `ledger` until `outcome` has one. That is asked after each event, and every 25 ms.
     ///
     /// It does not wait for the requests that are then under way, since they may hang. They can do no harm.

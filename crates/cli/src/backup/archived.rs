@@ -43,7 +43,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     })?;
     let runtime = Node::runtime()?;
     let answers = runtime.block_on(answers(&args.endpoints))?;
-    let (client, status) = choose(&answers, false, None)?;
+    let (client, status) = choose(&answers, false, writer.source_of_last_base())?;
     ensure!(
         status.cluster_version >= RECONCILED_VERSION.0,
         "a backup to an archive needs `tidemark upgrade finish` first"
@@ -76,7 +76,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             Some(_) => {}
         }
         let base = archiver.base_in_archive().filter(|_| archiver.has_tidied_up(now))?;
-        archiver.failures().iter().for_each(|(_, why)| errln!("WARNING: {why}"));
+        archiver.failures().for_each(|(_, why)| errln!("WARNING: {why}"));
         Some(Ok(base))
     })?;
     chosen.node.finish();
@@ -94,7 +94,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 /// What keeps the base from the archive, and whether waiting is of no use.
 fn fault(archiver: &Archiver, now: Now) -> Option<(String, bool)> {
     let of = |is_it: fn(&Job) -> bool| {
-        archiver.failures().iter().find(|it| is_it(&it.0)).map(|it| it.1.clone())
+        archiver.failures().find(|it| is_it(&it.0)).map(|it| it.1.to_owned())
     };
     let lasting = archiver
         .refusal(now)
@@ -146,7 +146,10 @@ impl Ledger for Chosen {
         let (first, last) = entries.into_inner();
         match self.node.ask(0, &StateRequest::Entries { first, last, with_cut_off: false })? {
             StateReply::Entries(entries) => Ok(entries),
-            _ => Ok(Vec::new()),
+            _ if self.node.status_now().is_some_and(|it| first.0 < it.first_index) => {
+                Ok(Vec::new())
+            }
+            _ => Err(format!("the node does not give entry {}", first.0)),
         }
     }
 

@@ -8,14 +8,15 @@
 //! and then creates a number which has been used and deleted since: that manifest is not the newest.
 
 use std::collections::VecDeque;
-use std::mem::discriminant;
 
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use super::faults::Faults;
 use super::io::{Action, Event, Job, Now, Purpose, Report, Settings, Standing};
 use super::lag::Lag;
 use super::manifest::{Base, Manifest, Span};
+use super::view::{Verdict, View};
 
 /// A run gathers entries for this long, unless it is full.
 const GATHER_MILLIS: u64 = 200;
@@ -57,8 +58,7 @@ pub struct Archiver {
     forgotten_below: u64,
     is_forgetting: bool,
     pub(super) lag: Lag,
-    /// The last failure of each kind of job, until one of that kind succeeds.
-    failures: Vec<(Job, String)>,
+    faults: Faults,
     retry_millis: u64,
     next_step_at: u64,
     pub(super) claims_again_at: u64,
@@ -73,34 +73,6 @@ enum Step {
     Hashing,
     Idle,
     Creating(Box<Manifest>),
-}
-
-/// The last manifest that was looked at, and since when this process has seen its parts as they are.
-pub(super) struct View {
-    /// In an empty archive, it has the number 0.
-    pub manifest: Manifest,
-    pub verdict: Verdict,
-    /// When the look began. So the manifest was the newest at this time or later.
-    pub asked_at: u64,
-    pub writer_since: u64,
-    /// Of the writer, the next entry and whether the archive is stranded.
-    pub quiet_since: u64,
-    /// Of the basing and the number of bases.
-    pub basing_since: u64,
-    /// Since when its anchor has been beyond this member's entries.
-    ahead_since: Option<u64>,
-}
-
-/// Whether the manifest's anchor is in this member's history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
-    /// That has yet to be asked, perhaps because the member does not have the entry yet.
-    Open,
-    /// It is, or there is no anchor.
-    Ours,
-    /// The log has dropped that entry.
-    Trimmed,
-    Other,
 }
 
 pub(super) struct Run {
@@ -153,7 +125,7 @@ impl Archiver {
             forgotten_below: 0,
             is_forgetting: false,
             lag: Lag::default(),
-            failures: Vec::new(),
+            faults: Faults::default(),
             retry_millis: RETRY_MILLIS_MIN,
             next_step_at: 0,
             claims_again_at: 0,
@@ -164,6 +136,7 @@ impl Archiver {
     /// Returns what to do now. Call it after each event, and every few milliseconds, for as long as the member serves.
     pub fn poll(&mut self, now: Now, standing: Standing) -> Vec<Action> {
         self.standing = standing;
+        self.faults.expire(now.elapsed, self.is_taking_base());
         self.lag.note(now.elapsed, self.archived(), standing.limit());
         let mut actions = Vec::from_iter(self.next_step(now, &standing));
         if !self.is_foreign() {
@@ -236,15 +209,14 @@ impl Archiver {
     }
 
     fn succeed(&mut self, job: Job) {
-        self.failures.retain(|(it, _)| discriminant(it) != discriminant(&job));
-        if self.failures.is_empty() {
+        self.faults.clear(job);
+        if self.faults.is_empty() {
             self.retry_millis = RETRY_MILLIS_MIN;
         }
     }
 
     fn fail(&mut self, job: Job, why: String, now: u64) {
-        self.failures.retain(|(it, _)| discriminant(it) != discriminant(&job));
-        self.failures.push((job, why));
+        self.faults.note(job, why, now);
         let retry_at = now + self.retry_millis;
         match job {
             Job::Look | Job::Hash | Job::Create => {
@@ -272,8 +244,7 @@ impl Archiver {
         while self.runs.pop_front_if(|it| !manifest.takes_run_from(it.first)).is_some() {}
         if let BaseWork::Taken { born, base } = self.base {
             let is_added = manifest.has_base_born(born);
-            let is_given_up = manifest.number > born && !self.takes_base_of(&manifest, born);
-            mutant!(AddBaseWithoutBasing => if !is_added { return self.view = Some(View::after(self.view.as_ref(), manifest, asked_at, now)) });
+            let is_given_up = self.has_lost_basing(&manifest, born);
             if is_added && self.settings.purpose == Purpose::OneBase {
                 self.base = BaseWork::Added(base);
             } else if is_added || is_given_up {
@@ -284,7 +255,7 @@ impl Archiver {
         let is_member = self.settings.purpose == Purpose::Continuous;
         if is_member && view.manifest.writer != self.standing.member && view.quiet_since == now {
             // Another member is doing the work at which this one has failed.
-            self.failures.retain(|(job, _)| matches!(job, Job::Base));
+            self.faults.keep_only(Job::Base);
         }
         if is_member
             && view.basing_since == now
@@ -295,8 +266,11 @@ impl Archiver {
         self.view = Some(view);
     }
 
-    fn takes_base_of(&self, manifest: &Manifest, born: u64) -> bool {
-        manifest.basing.is_some_and(|it| (it.taker, it.born) == (self.settings.process, born))
+    /// A late listing may show a manifest from before the basing.
+    fn has_lost_basing(&self, manifest: &Manifest, born: u64) -> bool {
+        mutant!(AddBaseWithoutBasing => return false);
+        let own = (self.settings.process, born);
+        manifest.number > born && manifest.basing.is_none_or(|it| (it.taker, it.born) != own)
     }
 
     /// Whether the archive is another cluster's, or of another history of this one.
@@ -322,7 +296,7 @@ impl Archiver {
 
     fn next_step(&mut self, now: Now, standing: &Standing) -> Option<Action> {
         let is_due = match self.step {
-            Step::Outdated => now.elapsed >= self.next_step_at || self.failures.is_empty(),
+            Step::Outdated => now.elapsed >= self.next_step_at || self.faults.is_empty(),
             Step::Idle => {
                 if let Some(action) = self.act_on_view(now, standing) {
                     return Some(action);
@@ -345,7 +319,7 @@ impl Archiver {
             return None;
         }
         let view = self.view.as_mut()?;
-        let unjudged = view.manifest.anchor.filter(|_| view.verdict == Verdict::Open);
+        let unjudged = view.manifest.anchor.filter(|_| view.needs_hash);
         match unjudged {
             Some(anchor) if anchor.index > standing.limit() => {
                 _ = view.ahead_since.get_or_insert(now.elapsed);
@@ -391,7 +365,7 @@ impl Archiver {
             (None, Some(next)) => (next, false),
             (None, None) => (standing.limit().max(standing.log_first), false),
         };
-        let is_failing = self.failures.iter().any(|(job, _)| matches!(job, Job::Upload(_)));
+        let is_failing = self.faults.iter().any(|(job, _)| matches!(job, Job::Upload(_)));
         let is_due = now >= self.next_run_at || (is_behind && !is_failing);
         let fits = !self.runs.is_empty() || view.manifest.takes_run_from(first);
         if !(is_due && fits && (standing.log_first..=standing.limit()).contains(&first)) {
@@ -420,8 +394,7 @@ impl Archiver {
                 })
             }
             BaseWork::Running { born, is_cancelled: false }
-                if self.is_foreign()
-                    || (manifest.number > born && !self.takes_base_of(manifest, born)) =>
+                if self.is_foreign() || self.has_lost_basing(manifest, born) =>
             {
                 self.base = BaseWork::Running { born, is_cancelled: true };
                 Some(Action::CancelBase)
@@ -488,9 +461,9 @@ impl Archiver {
         self.view.as_ref()?.manifest.basing.map(|it| it.taker == self.settings.process)
     }
 
-    /// The failures that no success has followed, oldest first.
-    pub fn failures(&self) -> &[(Job, String)] {
-        &self.failures
+    /// The recent failures that no success has followed, oldest first.
+    pub fn failures(&self) -> impl Iterator<Item = (Job, &str)> {
+        self.faults.iter()
     }
 
     /// Why this process will not write here, if that is so.
@@ -530,7 +503,7 @@ impl Archiver {
         });
         let lag = (lag_ms >= ALARM_MILLIS)
             .then(|| format!("it lacks the revisions after {}", self.archived().0));
-        let failure = self.failures.last().map(|(_, why)| why.clone());
+        let failure = self.faults.iter().next_back().map(|(_, why)| why.to_owned());
         let faults: Vec<_> = [open_gap, lag, failure].into_iter().flatten().collect();
         let last_base = manifest.and_then(|it| it.bases.iter().map(|it| it.millis).max());
         Report {
@@ -541,55 +514,5 @@ impl Archiver {
             last_base_at: last_base.map(|millis| millis / 1000),
             alarm: self.refusal(now).or_else(|| (!faults.is_empty()).then(|| faults.join("; "))),
         }
-    }
-}
-
-impl View {
-    fn after(before: Option<&Self>, manifest: Manifest, asked_at: u64, now: u64) -> Self {
-        let since = |is_same: fn(&Manifest, &Manifest) -> bool, since: fn(&Self) -> u64| {
-            before.filter(|it| is_same(&it.manifest, &manifest)).map_or(now, since)
-        };
-        let is_same_anchor = before.is_some_and(|it| it.manifest.anchor == manifest.anchor);
-        let verdict = match before.map(|it| it.verdict) {
-            _ if manifest.anchor.is_none() => Verdict::Ours,
-            Some(verdict @ (Verdict::Ours | Verdict::Other)) if is_same_anchor => verdict,
-            // A fork never heals. Otherwise the log would drop the evidence, and this member would take over after a gap.
-            Some(Verdict::Other)
-                if before.is_some_and(|it| it.manifest.number < manifest.number) =>
-            {
-                Verdict::Other
-            }
-            _ => Verdict::Open,
-        };
-        Self {
-            verdict,
-            asked_at,
-            writer_since: since(|a, b| a.writer == b.writer, |it| it.writer_since),
-            quiet_since: since(
-                |a, b| (a.writer, a.next, a.is_stranded) == (b.writer, b.next, b.is_stranded),
-                |it| it.quiet_since,
-            ),
-            basing_since: since(
-                |a, b| (a.basing, a.bases.last()) == (b.basing, b.bases.last()),
-                |it| it.basing_since,
-            ),
-            ahead_since: before.and_then(|it| it.ahead_since).filter(|_| verdict == Verdict::Open),
-            manifest,
-        }
-    }
-
-    /// Compares the anchor with the `own` hash of that entry.
-    ///
-    /// A cluster's VMs are cloned, and both copies go on. If each added its runs, a restore would get the first half of one
-    /// history and the second half of the other.
-    fn judge(&mut self, own: Option<u64>) {
-        let theirs = self.manifest.anchor.expect("there is an anchor to judge").hash;
-        self.ahead_since = None;
-        mutant!(ContinueAnotherHistory => return self.verdict = Verdict::Ours);
-        self.verdict = match own {
-            None => Verdict::Trimmed,
-            Some(own) if own == theirs => Verdict::Ours,
-            Some(_) => Verdict::Other,
-        };
     }
 }

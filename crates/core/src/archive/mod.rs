@@ -16,6 +16,7 @@
 
 mod archiver;
 mod coverage;
+mod faults;
 mod io;
 mod lag;
 mod manifest;
@@ -23,6 +24,7 @@ mod proposal;
 mod run;
 #[cfg(test)]
 mod tests;
+mod view;
 
 pub use self::archiver::Archiver;
 pub use self::coverage::{Gap, Stretch};

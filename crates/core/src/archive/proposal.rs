@@ -7,9 +7,10 @@
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
-use super::archiver::{Archiver, BaseWork, SweepWork, Verdict, View};
+use super::archiver::{Archiver, BaseWork, SweepWork};
 use super::io::{Now, Purpose, Standing};
 use super::manifest::{Base, Basing, Manifest, ObjectId, Page, Span};
+use super::view::{Verdict, View};
 
 /// The first member in rank takes over from a silent writer after this long, and each other waits one step more.
 const PATIENCE_MILLIS: u64 = 1000;

@@ -19,6 +19,8 @@ macro_rules! archive {
             SweepBaseUnderWay,
             /// A base is added although another member has taken the work over, and has swept its objects.
             AddBaseWithoutBasing,
+            /// A failure is forgotten only when work of its kind succeeds, so an idle cluster keeps its alarm.
+            KeepAlarmForEver,
         } }
     };
 }

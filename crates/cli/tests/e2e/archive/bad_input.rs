@@ -148,6 +148,15 @@ async fn a_rehearsal_and_a_rolled_back_cluster_write_nothing_to_the_archive() {
     assert_says(&backup.unwrap_err(), "two clusters have one URL");
     assert!(files_in(Path::new(&place.url)) == files, "the archive has changed");
 
+    // At a URL of its own, it begins with a base, since its log does not lead to its state.
+    let own = Place::in_directory(rehearsal.dir.path());
+    rehearsal.nodes[0].stop().await;
+    Cluster::list_as_members(&mut rehearsal.nodes, &format!("--archive {}", own.url));
+    rehearsal.start_all().await;
+    rehearsal.write(5, 100).await;
+    own.await_revision(last_write(&rehearsal)).await;
+    assert_eq!(own.export("").await.unwrap(), rehearsal.acknowledged);
+
     // The same cluster, with the same member, goes on from an earlier point.
     cluster.nodes[0].wipe();
     copy(&early, &cluster.nodes[0].data_dir).await;

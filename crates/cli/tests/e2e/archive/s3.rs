@@ -143,6 +143,17 @@ impl Drop for Proxy {
     }
 }
 
+/// A head and its body. After a refusal, the server takes many seconds to close its connection.
+async fn read_message(from: &mut BufReader<TcpStream>) -> std::io::Result<(String, Vec<u8>)> {
+    let (mut head, mut body) = (String::new(), Vec::new());
+    while !head.ends_with("\r\n\r\n") && from.read_line(&mut head).await? > 0 {}
+    let lower = head.to_ascii_lowercase();
+    let length = lower.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+    let unsized_bytes = if lower.contains("transfer-encoding: chunked") { u64::MAX } else { 0 };
+    from.take(length.unwrap_or(unsized_bytes)).read_to_end(&mut body).await?;
+    Ok((head, body))
+}
+
 /// Each connection carries one request.
 async fn relay(
     client: TcpStream,
@@ -151,17 +162,15 @@ async fn relay(
     lot: u8,
     counts: Arc<[AtomicU64; 2]>,
 ) -> std::io::Result<()> {
-    let (mut client, mut head) = (BufReader::new(client), String::new());
-    while !head.ends_with("\r\n\r\n") && client.read_line(&mut head).await? > 0 {}
-    let length = head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
-    let mut body = vec![0; length.unwrap_or(0)];
-    client.read_exact(&mut body).await?;
+    let mut client = BufReader::new(client);
+    let (head, body) = read_message(&mut client).await?;
     let request =
         [head.replacen("\r\n", "\r\nconnection: close\r\n", 1).into_bytes(), body].concat();
     let forward = async || {
-        let (mut socket, mut reply) = (TcpStream::connect(&server).await?, Vec::new());
+        let mut socket = BufReader::new(TcpStream::connect(&server).await?);
         socket.write_all(&request).await?;
-        socket.read_to_end(&mut reply).await.map(|_| reply)
+        let (head, body) = read_message(&mut socket).await?;
+        Ok::<_, std::io::Error>([head.into_bytes(), body].concat())
     };
     let empty = |status: &str| {
         format!(

@@ -16,6 +16,7 @@ use self::world::{Cluster, KEEP_MILLIS, STEP_MILLIS, World};
 const FAULTY_MILLIS: u64 = 150_000;
 /// This is time for a basing to lapse, for a new base to grow old, and for a pruning and a sweep.
 const HEALING_MILLIS: u64 = 3 * KEEP_MILLIS;
+const RESTING_MILLIS: u64 = 120_000;
 /// A relaxed cluster's tidemark trails by up to so many entries.
 const UNSYNCED_MAX: usize = 12;
 
@@ -110,8 +111,28 @@ fn run(seed: u64, mutant: Option<Mutant>) -> Result<World, String> {
         // A backup that has failed would have exited.
         it.has_ended |= it.member == 0;
     }
+    if seed % 2 == 1 {
+        check_comes_to_rest(&mut world)?;
+    }
     run_for(&mut world, HEALING_MILLIS, |_| {})?;
     check_has_healed(&world).map(|()| world)
+}
+
+/// Without another write, the last one becomes restorable, and every alarm ends.
+fn check_comes_to_rest(world: &mut World) -> Result<(), String> {
+    let last = world.clusters[0].history.len() - 1;
+    world.clusters[0].tidemark = last;
+    (0..RESTING_MILLIS / STEP_MILLIS).try_for_each(|_| world.step())?;
+    let manifest = world.store.newest().ok_or("there is no archive")?;
+    let mut reports = world
+        .processes
+        .iter()
+        .filter(|it| !it.has_ended)
+        .map(|it| it.archiver.report(world.clocks()));
+    match reports.find(|it| it.alarm.is_some() || it.lag_ms > 0) {
+        None if manifest.base_for(Index(last as u64)).is_some() => Ok(()),
+        report => Err(format!("the cluster rests at {last} with {report:?} and {manifest:?}")),
+    }
 }
 
 /// One cluster has the archive, which is up to date and tidy. The members of any other raise the alarm.
@@ -156,17 +177,19 @@ pub fn random_runs_notice(mutant: Mutant) -> bool {
 #[test]
 fn whatever_a_manifest_promises_can_be_restored_and_the_archive_heals() {
     let seeds = std::env::var("ARCHIVE_SEEDS").map_or(100, |it| it.parse().unwrap());
-    let worlds =
-        (0..seeds).map(|seed| run(seed, None).unwrap_or_else(|why| panic!("seed {seed} {why}")));
-    let reached = |it: World| {
-        [
-            it.gaps > 0,
-            it.clusters.len() > 1,
-            it.store.newest().is_some_and(|it| it.pruned_through.0 > 0),
-        ]
-    };
-    let reached =
-        worlds.map(reached).fold([false; 3], |all, one| [0, 1, 2].map(|it| all[it] | one[it]));
+    let (mut reached, mut failures) = ([false; 3], Vec::new());
+    // In 220, a clone takes the archive over after a gap, and one of its members had seen the original's entries there.
+    for seed in (0..seeds).chain([220]) {
+        match run(seed, None) {
+            Ok(world) => {
+                reached[0] |= world.gaps > 0;
+                reached[1] |= world.clusters.len() > 1;
+                reached[2] |= world.store.newest().is_some_and(|it| it.pruned_through.0 > 0);
+            }
+            Err(why) => failures.push(format!("seed {seed} {why}")),
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert_eq!(reached, [true; 3], "the runs must have gaps, shared URLs and pruning");
 }
 
