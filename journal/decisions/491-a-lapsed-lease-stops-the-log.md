@@ -15,4 +15,6 @@ A pause between the examination and the open would have hidden itself, because t
 
 **Cost.** A pause or a hung fsync of over 30 s now costs a restart and 31 s more. The ledger holds no such lease, and pays one uncontended lock for each notice.
 
-**Still undetected:** a hypervisor that stops the guest's clock, and a freeze while sitting out.
+**Still undetected:** a hypervisor that stops the guest's clock.
+
+**Since revised.** [A freeze while sitting out lost an entry, and a group kept its lease while it was closed](../bugs/leases-and-marks-of-a-shared-log.md).

@@ -129,7 +129,7 @@ impl Batch {
                 Change::Reset(base) => *terms = Terms::new(*base),
                 Change::Save(new) | Change::Open(new) | Change::Create(new) => *meta = new,
                 Change::Remove => *draft = None,
-                Change::Commit(_) | Change::Summary(_) => {}
+                Change::Close(_) | Change::Commit(_) | Change::Summary(_) => {}
             }
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! The changes that a control record holds. A submission and a replay check and apply them with the same code.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidemark_log::{Error, Index, Meta, Position, Result, Terms};
 
@@ -25,6 +26,8 @@ pub(crate) enum Change {
     Save(Meta),
     /// A save with which the host accepts the group's verdict.
     Open(Meta),
+    /// The host has stopped running the group, at this uptime.
+    Close(Duration),
     Commit(Position),
     Create(Meta),
     Remove,
@@ -88,8 +91,10 @@ impl Change {
             Self::Save(meta) => group.header.meta = meta,
             Self::Open(meta) => {
                 (group.header.meta, group.header.opened_in) = (meta, stamp.session);
-                (group.commit, group.header.lost_through) = Default::default();
+                (group.commit, group.header.lost_through, group.header.closed_at) =
+                    Default::default();
             }
+            Self::Close(at) => group.header.closed_at = Some(at),
             Self::Create(meta) => {
                 group.reset(stamp, Position::default());
                 (group.header.meta, group.header.opened_in) = (meta, stamp.session);
@@ -128,6 +133,10 @@ impl Change {
                 to.meta(meta);
             }
             Self::Remove => begin(8),
+            Self::Close(at) => {
+                begin(10);
+                to.number(at.as_millis() as u64);
+            }
             Self::Summary(state) => Self::encode_summary(id, state, to),
         }
     }
@@ -156,6 +165,7 @@ impl Change {
             7 => Self::Create(from.meta()?),
             8 => Self::Remove,
             SUMMARY => Self::Summary(Box::new(GroupState::decode(from, at)?)),
+            10 => Self::Close(Duration::from_millis(from.number()?)),
             _ => return None,
         };
         Some((id, change))

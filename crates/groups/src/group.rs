@@ -1,5 +1,7 @@
 //! The state of one group, and how it is restored from its header after a loss. It does no I/O.
 
+use std::time::Duration;
+
 use tidemark_log::{Index, Loss, Meta, Position, Terms, Verdict};
 
 use crate::codec::{Fields, Put};
@@ -23,6 +25,8 @@ pub(crate) struct Header {
     pub stamp: Stamp,
     /// The last session in which the host has opened the group, and so has seen its verdict.
     pub opened_in: u64,
+    /// The machine's uptime when the host closed the group, if it did so in that session.
+    pub closed_at: Option<Duration>,
     /// After a loss that the host has yet to see: no lost entry lies beyond this index. It may be [`UNBOUNDED`].
     pub lost_through: Option<u64>,
     pub meta: Meta,
@@ -52,6 +56,7 @@ impl Header {
     pub fn encode(&self, to: &mut Vec<u8>) {
         put_stamp(to, self.stamp);
         to.number(self.opened_in);
+        to.option(self.closed_at.map(|it| it.as_millis() as u64));
         to.option(self.lost_through);
         to.meta(&self.meta);
         to.position(self.base);
@@ -66,6 +71,7 @@ impl Header {
         Some(Self {
             stamp: take_stamp(from)?,
             opened_in: from.counter()?,
+            closed_at: from.option()?.map(Duration::from_millis),
             lost_through: from.option()?,
             meta: from.meta()?,
             base: from.position()?,

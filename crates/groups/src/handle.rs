@@ -22,7 +22,6 @@ use crate::{Batch, Config, Found, GroupId, Holder, Wait};
 /// Dropping it closes it, and waits for that. Its groups then fail with [`Error::Closed`].
 #[derive(Debug)]
 pub struct Groups {
-    disk: Arc<dyn Disk>,
     shared: Arc<Shared>,
     findings: Findings,
     unreadable: Arc<Unreadable>,
@@ -49,7 +48,6 @@ pub struct Stats {
 impl Found {
     /// Repairs the log, and opens it. Each group keeps its verdict until the host has accepted that.
     pub fn open(self) -> Result<Groups> {
-        let disk = self.disk.clone();
         let Opened { shared, logs, findings } = self.recover()?;
         let unreadable = Arc::<Unreadable>::default();
         let (theirs, their_list) = (shared.clone(), unreadable.clone());
@@ -58,7 +56,7 @@ impl Found {
             let path = shared.config.log.dir.clone();
             Error::Io { action: "start a thread for", path, cause: Arc::new(cause) }
         })?;
-        Ok(Groups { disk, shared, findings, unreadable, upkeep: Some(upkeep), logs: Some(logs) })
+        Ok(Groups { shared, findings, unreadable, upkeep: Some(upkeep), logs: Some(logs) })
     }
 }
 
@@ -76,19 +74,30 @@ impl Groups {
     }
 
     /// The first half of opening or creating a group. It reads no file, and fails if the group is open.
+    ///
+    /// All that it finds is durable. So it waits for the disk if the group has been opened or created since the log was opened.
     pub fn examine_group(&self, id: GroupId) -> Result<FoundGroup> {
         let mut state = self.shared.state.lock();
         if state.users.contains_key(&id) {
             return Err(Error::Group { id, problem: "is open already" });
         }
         state.users.insert(id, User::default());
-        let (session, found) = (state.stream.session, state.groups.get(&id));
+        let session = state.stream.session;
+        let is_in_use = state.groups.get(&id).is_some_and(|it| it.header.opened_in == session);
+        drop(state);
+        let group = Group(GroupHandle { shared: self.shared.clone(), id });
+        if is_in_use {
+            self.flush().wait()?;
+        }
+
+        let (state, now) = (self.shared.state.lock(), self.shared.disk.uptime());
+        let found = state.groups.get(&id);
         let opened_in = found.map_or(session, |it| it.header.opened_in);
-        let stopped_for = match session.checked_sub(opened_in) {
-            Some(0) => found.map(|_| Duration::ZERO),
-            Some(1) => {
-                self.findings.stopped_for.map(|it| it.max(self.shared.stream.longest_pause()))
-            }
+        let closed_at = found.map(|it| it.header.closed_at.unwrap_or(now));
+        let stopped_at = match session.checked_sub(opened_in) {
+            Some(0) => closed_at,
+            // A process that wakes from a pause closes its groups late.
+            Some(1) => self.findings.stopped_at.min(closed_at),
             _ => None,
         };
         let (meta, terms, commit) = found
@@ -102,8 +111,9 @@ impl Groups {
             commit: is_held.then_some(commit),
             terms,
             copied: self.findings.copied_since(opened_in),
-            stopped_for,
-            group: Group(GroupHandle { shared: self.shared.clone(), id }),
+            stopped_for: stopped_at.map(|it| now.saturating_sub(it)),
+            ran_at: stopped_at.unwrap_or(now),
+            group,
         })
     }
 
@@ -156,7 +166,7 @@ impl Groups {
 
     /// The disk that it was opened on.
     pub fn disk(&self) -> &Arc<dyn Disk> {
-        &self.disk
+        &self.shared.disk
     }
 
     /// The settings that it was opened with.
@@ -211,26 +221,26 @@ pub struct FoundGroup {
     pub terms: Terms,
     /// Whether the directory has looked like an old copy since the group was last opened.
     pub copied: Option<Copied>,
-    /// How long the log was stopped or has since stood still, if the runtime directory vouches for it and the last process had opened this group.
+    /// How long ago the group was last open, if that was in this process, or in the last one and the runtime directory
+    /// vouches for it.
     pub stopped_for: Option<Duration>,
+    /// The uptime at that moment, or else at the examination.
+    ran_at: Duration,
     group: Group,
 }
 
 impl FoundGroup {
-    /// Has the whole log [hold a lease](GroupHandle::hold_lease). It fails if this group has slept through a longer pause.
+    /// Has the whole log [hold a lease](GroupHandle::hold_lease) that goes on from this group's last run. It fails if that
+    /// has lapsed.
     pub fn keep_lease(&self, length: Duration) -> Result<()> {
+        self.begin_lease(length);
+        let paused = self.group.shared.disk.uptime().saturating_sub(self.ran_at);
+        if paused > length { Err(Error::LeaseLapsed { paused, lease: length }) } else { Ok(()) }
+    }
+
+    /// Has the whole log [hold a lease](GroupHandle::hold_lease) from now on.
+    pub fn begin_lease(&self, length: Duration) {
         self.group.hold_lease(length);
-        let (paused, state) =
-            (self.group.shared.stream.longest_pause(), self.group.shared.state.lock());
-        let has_slept = state
-            .groups
-            .get(&self.group.id)
-            .is_some_and(|it| it.header.opened_in != state.stream.session);
-        if has_slept && paused > length {
-            Err(Error::LeaseLapsed { paused, lease: length })
-        } else {
-            Ok(())
-        }
     }
 
     /// Submits `meta`, and opens or creates the group. After a crash, the next open either finds `meta`, or all that this
@@ -312,6 +322,11 @@ impl Deref for Group {
 
 impl Drop for Group {
     fn drop(&mut self) {
+        if self.user(|user, _| user.is_open) == Some(true) {
+            // A copy of the disk may run this group while the log goes on with the others. If this is refused, the group
+            // is gone or the log has stopped.
+            _ = self.change(Change::Close(self.shared.disk.uptime()));
+        }
         let user = self.shared.state.lock().users.remove(&self.id);
         // Its callback may own anything, so it is dropped outside the lock.
         drop(user);

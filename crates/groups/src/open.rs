@@ -39,7 +39,7 @@ pub struct Found {
     pub verdict: Verdict,
     /// Whether the directory looks like an old copy. If it is opened anyway, each group is told.
     pub copied: Option<Copied>,
-    pub(crate) disk: Arc<dyn Disk>,
+    disk: Arc<dyn Disk>,
     config: Config,
     stream: tidemark_log::Found,
     /// It is missing if its own meta record is lost.
@@ -55,8 +55,8 @@ pub(crate) struct Findings {
     pending_loss: Option<u64>,
     other_files_in: u64,
     rolled_back_in: u64,
-    /// This is about the present open alone, and is not saved.
-    pub stopped_for: Option<Duration>,
+    /// The uptime at which the last process stopped, if the runtime directory vouches for it. It is not saved.
+    pub stopped_at: Option<Duration>,
 }
 
 /// The parts of an open log.
@@ -110,6 +110,7 @@ impl Found {
         {
             return Err(foreign(name));
         }
+        let began_at = disk.uptime();
         let stream = Log::examine(disk.clone(), config.of_stream())?;
         let votes = match Log::examine(disk.clone(), config.of_votes()) {
             Err(Error::MetaLost { .. }) => None,
@@ -147,7 +148,7 @@ impl Found {
         } else {
             stream.verdict.clone()
         };
-        findings.stopped_for = stream.stopped_for;
+        findings.stopped_at = stream.stopped_for.map(|it| began_at.saturating_sub(it));
         // An old vote log matters only when it is read.
         let copied_votes = votes.as_ref().filter(|_| has_lost).and_then(|it| it.copied);
         let signs = [stream.copied, copied_votes];
@@ -171,7 +172,7 @@ impl Found {
             votes
         } else {
             Log::set_aside(disk.clone(), config.of_votes())?;
-            Log::examine(disk, config.of_votes())?
+            Log::examine(disk.clone(), config.of_votes())?
         };
         let (has_headers, is_old) = (has_every_header(&votes), votes.copied.is_some());
         let has_headers = has_headers && (findings.pending_loss.is_some() || !is_old);
@@ -197,15 +198,18 @@ impl Found {
         }
 
         let mut state = State::new(&config, states, stream, Votes::new(votes_log.handle()));
+        state.votes.copy_all(&state.groups)?;
         if findings.pending_loss.take().is_some() {
             state.continue_round(&config, u64::MAX)?;
+            // A second loss may take that round, and must then find the marks in the vote log.
+            votes_log.durable(state.votes.ticket).wait()?;
             state.stream.save(findings.encode(session))?;
         }
-        state.votes.copy_all(&state.groups)?;
         if !has_headers {
             votes_log.durable(votes_log.save(votes_meta(session, true))?).wait()?;
         }
         let shared = Arc::new(Shared {
+            disk,
             config,
             stream: stream_log.handle(),
             votes: votes_log.handle(),

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tidemark_log::{Entry, Error, Handle, Position, ReadAhead, Reader, Result, Ticket};
+use tidemark_log::{Disk, Entry, Error, Handle, Position, ReadAhead, Reader, Result, Ticket};
 
 use crate::batch::Batch;
 use crate::change::{Change, States};
@@ -29,6 +29,7 @@ const ROUND_SPACING: u64 = 8;
 pub(crate) type Wake = Arc<dyn Fn() + Send + Sync>;
 
 pub(crate) struct Shared {
+    pub disk: Arc<dyn Disk>,
     pub config: Config,
     pub stream: Handle,
     pub votes: Handle,

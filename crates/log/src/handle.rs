@@ -76,21 +76,16 @@ impl Handle {
     /// From now on, the log stops with [`LeaseLapsed`](crate::Error::LeaseLapsed) if it finds that it has stood still for
     /// longer than `length`. It then reports nothing more, and the next open counts the pause as part of its stop.
     ///
-    /// `length` must be well above a second. To carry a lease over a restart, see [`Found::keep_lease`](crate::Found::keep_lease).
+    /// `length` must be well above a second, and a shorter lease stays. To carry a lease over a restart, see [`Found::keep_lease`](crate::Found::keep_lease).
     pub fn hold_lease(&self, length: Duration) {
         self.note_running();
-        self.shared.engine.lease.lock().length = Some(length);
+        let mut lease = self.shared.engine.lease.lock();
+        lease.length = Some(lease.length.map_or(length, |held| held.min(length)));
     }
 
     /// Fails once the lease has lapsed, even if the log's threads have yet to notice. Ask before anything leaves the node.
     pub fn check_lease(&self) -> Result<()> {
         self.shared.engine.check_lease()
-    }
-
-    /// The longest time for which the log has stood still, including the [stop](crate::Found::stopped_for) before its open.
-    pub fn longest_pause(&self) -> Duration {
-        let lease = *self.shared.engine.lease.lock();
-        lease.longest_pause.max(self.shared.engine.disk.uptime().saturating_sub(lease.ran_at))
     }
 
     /// Suspends or resumes [`Config::copies_ack_mark`], for a host that only sometimes has peers to ask.

@@ -11,15 +11,13 @@ use crate::{Error, Result};
 pub(crate) struct Lease {
     /// The uptime at which the process was last known to run.
     pub ran_at: Duration,
-    /// The longest time for which it was not.
-    pub longest_pause: Duration,
     /// The longest pause that the host allows, if it holds a lease.
     pub length: Option<Duration>,
 }
 
 impl Lease {
     pub fn since(ran_at: Duration) -> Self {
-        Self { ran_at, longest_pause: Duration::ZERO, length: None }
+        Self { ran_at, length: None }
     }
 
     pub fn check(&self, now: Duration) -> Result<()> {
@@ -32,7 +30,6 @@ impl Lease {
 
     pub fn renew(&mut self, now: Duration) -> Result<()> {
         self.check(now)?;
-        self.longest_pause = self.longest_pause.max(now.saturating_sub(self.ran_at));
         self.ran_at = now;
         Ok(())
     }

@@ -55,15 +55,15 @@ impl Confirmation {
         let stage = match start {
             Start::New => Stage::Unconfirmed,
             Start::Restart | Start::AcceptLoss if has_lease && was_confirmed => Stage::Confirmed,
-            // To accept a loss is to vouch for what is left.
-            _ => Stage::SittingOut {
-                until: disk.uptime() + SIT_OUT,
-                is_vouched_for: start == Start::AcceptLoss,
-            },
+            _ => {
+                // In a longer pause, a copy can sit out and acknowledge entries that the operator's word does not cover.
+                found.begin_lease(SIT_OUT);
+                // To accept a loss is to vouch for what is left.
+                let (until, is_vouched_for) = (disk.uptime() + SIT_OUT, start == Start::AcceptLoss);
+                return Ok(Self { stage: Stage::SittingOut { until, is_vouched_for }, disk });
+            }
         };
-        if !matches!(stage, Stage::SittingOut { .. }) {
-            found.keep_lease(LEASE)?;
-        }
+        found.keep_lease(LEASE)?;
         Ok(Self { stage, disk })
     }
 

@@ -46,6 +46,13 @@ impl Found {
         }
         Ok(())
     }
+
+    pub(crate) fn begin_lease(&mut self, length: Duration) {
+        match &mut self.unopened {
+            Unopened::Own(found) => found.begin_lease(length),
+            Unopened::Shared(found, _) => found.begin_lease(length),
+        }
+    }
 }
 
 impl Place {

@@ -21,6 +21,7 @@ static SOUND: LazyLock<FaultDisk> = LazyLock::new(|| {
     groups[1].save(rig::vote(2, 2)).unwrap();
     groups[1].reset(groups[0].last()).unwrap();
     rig::group(&log, 3).remove().unwrap();
+    drop(rig::group(&log, 4));
     log.close().unwrap();
     disk
 });

@@ -4,4 +4,5 @@ mod crash;
 mod hostile;
 mod model;
 mod promises;
+mod reopening;
 mod rig;

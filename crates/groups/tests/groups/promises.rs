@@ -13,7 +13,7 @@ use tidemark_log_groups::{
 
 use crate::rig::{self, STREAM, VOTES, all_entries, entry, group, machine, open, vote};
 
-fn append(group: &Group, count: u64, len: usize) -> Ticket {
+pub fn append(group: &Group, count: u64, len: usize) -> Ticket {
     let (id, last) = (group.id(), group.last().index.0);
     group.append((last + 1..=last + count).map(|index| entry(id, index, 1, len)).collect()).unwrap()
 }
@@ -102,7 +102,10 @@ mod gated {
     }
 }
 
-fn open_gated(dir: &'static str, config: tidemark_log_groups::Config) -> (Groups, Arc<Mutex<()>>) {
+pub fn open_gated(
+    dir: &'static str,
+    config: tidemark_log_groups::Config,
+) -> (Groups, Arc<Mutex<()>>) {
     let gate = Arc::new(Mutex::new(()));
     let disk = Arc::new(Gated(machine(1), dir, gate.clone()));
     (Groups::examine(disk, config).unwrap().open().unwrap(), gate)

@@ -300,6 +300,11 @@ impl Found {
         self.plan.lease.length = Some(length);
     }
 
+    /// As [`keep_lease`](Self::keep_lease), but the lease counts from now.
+    pub fn begin_lease(&mut self, length: Duration) {
+        self.plan.lease = Lease { ran_at: self.plan.disk.uptime(), length: Some(length) };
+    }
+
     /// Identifies the log and its copies, wherever they lie. A fresh log has no id yet.
     pub fn log_id(&self) -> Option<u64> {
         self.plan.record.as_ref().map(|record| record.log_id)

@@ -71,7 +71,7 @@ async fn copy_acknowledges_nothing_while_its_original_may_have_a_lease() {
     machines.start_without_waiting(2, Start::Restart).await.gate.vouch_for_disk();
     pass(&clone, LEASE);
     machines.assert_takes_no_write().await;
-    pass(&clone, SIT_OUT);
+    pass(&clone, SIT_OUT.saturating_sub(LEASE));
     machines.cluster.add(0).await;
 }
 

@@ -105,7 +105,10 @@ fn run(args: &[String], runtime_dir: &Path) -> Result<()> {
     let log = Arc::new(found.open()?);
     let (sender, events) = mpsc::channel();
     let (logger, mut shards) = (slog::Logger::root(slog::Discard, slog::o!()), BTreeMap::new());
+    let existing = log.ids();
     for group in 0..count {
+        // A first start that was interrupted has created only some of the groups.
+        let start = if existing.binary_search(&group).is_ok() { Start::Restart } else { start };
         let settings = Settings::new(raft::Config::new(member), ConfState::from((MEMBERS, [])));
         let (place, sender) = (Place::Shared(log.clone(), group), sender.clone());
         let wake = move || _ = sender.send(Event::Woken(group));

@@ -1,10 +1,13 @@
 //! A member whose disk has a copy on another machine. The two never run at the same time.
 
+use std::time::Duration;
+
+use raft::StateRole;
 use raft::eraftpb::ConfChangeType::RemoveNode;
 use tidemark_log::FaultDisk;
 use tidemark_log_raft_rs::{Awaited, LEASE, SIT_OUT, Start};
 
-use crate::cluster::{Cluster, open_without_waiting, pass};
+use crate::cluster::{Cluster, open, open_without_waiting, pass};
 use crate::place::SHARES_LOG;
 use crate::rolled_back::{assert_heals, running};
 
@@ -70,7 +73,7 @@ fn copy_acknowledges_nothing_while_its_original_may_have_a_lease() {
     cluster.write(0, b"sold");
     cluster.wait();
     assert_eq!(cluster.members[0].state, b"");
-    pass(&cluster.members[1].disk, SIT_OUT);
+    pass(&cluster.members[1].disk, SIT_OUT.saturating_sub(LEASE));
     cluster.wait();
     assert_eq!(cluster.members[0].state, b"sold");
 }
@@ -115,5 +118,35 @@ fn member_that_wakes_from_a_long_pause_stops_and_then_sits_out() {
         assert!(refusal.contains("was paused for 31s"), "{refusal}");
         cluster.restart_by(1, |_| {}, |disk, it| open_without_waiting(disk, it, Start::Restart));
         assert!(matches!(cluster.node(1).awaited(), Some(Awaited::Lease { .. })));
+    }
+}
+
+#[test]
+fn original_that_was_frozen_while_it_sat_out_elects_no_leader_without_what_its_copy_acknowledged() {
+    for shares_log in [false, true] {
+        SHARES_LOG.set(shares_log);
+        let (mut cluster, _) = running();
+        // The operator's word is true when it is given.
+        cluster.restart_by(1, FaultDisk::power_loss, |disk, it| {
+            open_without_waiting(disk, it.vouch_for_disk(), Start::Restart)
+        });
+        let (original, clone) = (cluster.members[1].disk.clone(), clone_volume(&cluster));
+        let copy = open(&clone, 1, Start::Moved);
+        let frozen = std::mem::replace(&mut cluster.members[1].node, copy);
+        cluster.members[1].disk = clone;
+        cluster.wait().unwrap();
+        cluster.reach_only(&[0, 1]);
+        cluster.write(0, b"sold");
+        assert_eq!(cluster.members[0].state, b"sold");
+
+        pass(&original, SIT_OUT + Duration::from_secs(1));
+        (cluster.members[1].disk, cluster.members[1].node) = (original, frozen);
+        cluster.members[1].state.clear();
+        cluster.members[1].position.index = 0;
+        cluster.reach_only(&[1, 2]);
+        let failure = cluster.run_until_failure();
+        let leads = |member: usize| cluster.members[member].node.raft.state == StateRole::Leader;
+        assert!(!leads(1) && !leads(2), "a leader lacks the sale");
+        assert!(failure.is_some_and(|it| it.1.to_string().contains("was paused for 32s")));
     }
 }

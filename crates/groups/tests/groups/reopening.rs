@@ -1,0 +1,137 @@
+//! Groups that are opened late or again, and opens that are interrupted.
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use tidemark_log::FaultDisk;
+use tidemark_log_groups::{Error, Groups, Index, Verdict};
+
+use crate::promises::{append, open_gated};
+use crate::rig::{self, STREAM, VOTES, entry, group, machine, open, vote};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Lets time pass while the log runs.
+fn run_until(disk: &FaultDisk, log: &Groups, minutes: u32) {
+    let clock = group(log, 0);
+    for second in tidemark_log::Disk::uptime(disk).as_secs()..=u64::from(minutes) * 60 {
+        disk.set_uptime(Duration::from_secs(second));
+        clock.hold_lease(MINUTE);
+    }
+}
+
+fn assert_was_stopped_for(log: &Groups, id: u64, time: Duration) {
+    let found = log.examine_group(id).unwrap();
+    assert_eq!(found.stopped_for, Some(time));
+    assert_eq!(matches!(found.keep_lease(MINUTE), Err(Error::LeaseLapsed { .. })), time > MINUTE);
+}
+
+/// The volume is cloned, and the clone runs group 1 while this machine runs the others.
+#[test]
+fn group_that_is_not_open_is_stopped_although_its_log_runs() {
+    let disk = machine(1);
+    let log = open(&disk);
+    let (closed, late) = (group(&log, 1), group(&log, 2));
+    run_until(&disk, &log, 1);
+    drop(closed);
+    assert_was_stopped_for(&log, 1, Duration::ZERO);
+    run_until(&disk, &log, 5);
+    assert_was_stopped_for(&log, 1, 4 * MINUTE);
+
+    drop((log, late));
+    let log = open(&disk);
+    assert_was_stopped_for(&log, 1, 4 * MINUTE);
+    assert_was_stopped_for(&log, 2, Duration::ZERO);
+    run_until(&disk, &log, 7);
+    assert_was_stopped_for(&log, 2, 2 * MINUTE);
+
+    let running = group(&log, 1);
+    drop((log, running));
+    assert_was_stopped_for(&open(&disk), 1, Duration::ZERO);
+}
+
+/// A host acknowledges whatever an open has found.
+#[test]
+fn group_that_is_opened_again_shows_only_what_is_durable() {
+    for dir in [STREAM, VOTES] {
+        let (log, gate) = open_gated(dir, rig::config());
+        let first = group(&log, 1);
+        log.flush().wait().unwrap();
+        let closed = gate.lock().unwrap();
+        first.save(vote(1, 3)).unwrap();
+        append(&first, 1, 10);
+        drop(first);
+        let (report, reports) = mpsc::channel();
+        std::thread::scope(|scope| {
+            scope.spawn(|| report.send(log.examine_group(1).unwrap().meta).unwrap());
+            let too_soon = reports.recv_timeout(Duration::from_millis(500));
+            drop(closed);
+            assert!(too_soon.is_err(), "{too_soon:?} was not durable");
+        });
+        assert_eq!(reports.recv().unwrap(), vote(1, 3));
+    }
+}
+
+/// Damages the first record of the stream's last segment.
+fn rot_last_segment(disk: &FaultDisk) {
+    disk.power_loss();
+    if let Some((tail, _)) = rig::tail(disk, STREAM) {
+        disk.flip_bit(&tail, 3 << 12).unwrap();
+    }
+}
+
+#[test]
+fn second_loss_after_an_interrupted_open_lowers_no_mark() {
+    for seed in 0..20 {
+        let (disk, mut config) = (machine(seed), rig::config());
+        config.replay_bytes = 1 << 20;
+        let open = |disk: &FaultDisk| rig::open_with(disk, config.clone()).unwrap();
+        append(&group(&open(&disk), 1), 5, 10);
+        append(&group(&open(&disk), 1), 50, 10);
+        rot_last_segment(&disk);
+        disk.record_forks(true);
+        drop(open(&disk));
+        for fork in disk.take_forks() {
+            rot_last_segment(&fork);
+            let found = open(&fork).examine_group(1).unwrap().verdict;
+            let Verdict::PossiblyLost { exact_mark, .. } = found else { panic!("{found:?}") };
+            assert!(exact_mark.is_none_or(|it| it.index >= Index(55)), "{seed}: {exact_mark:?}");
+        }
+    }
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a full disk blocks the trim")]
+fn group_can_trim_on_a_full_disk() {
+    let (disk, mut config) = (machine(1), rig::config());
+    config.log.full_disk_wait = Duration::ZERO;
+    let log = rig::open_with(&disk, config.clone()).unwrap();
+    let busy = group(&log, 1);
+    disk.set_capacity(Some(1 << 20));
+    let mut last = 0;
+    while busy
+        .append(vec![entry(1, last + 1, 1, 3000)])
+        .and_then(|it| busy.durable(it).wait())
+        .is_ok()
+    {
+        last += 1;
+    }
+    drop((log, busy));
+    // Another program takes whatever the open gives back.
+    disk.set_capacity(Some(0));
+    let trim = || {
+        let log = rig::open_with(&disk, config.clone())?;
+        let found = log.examine_group(1)?;
+        let meta = found.meta.clone();
+        found.open(meta)?.truncate_prefix(Index(last))?;
+        log.tidy()
+    };
+    let outcome = trim();
+
+    disk.set_capacity(None);
+    let log = open(&disk);
+    let found = log.examine_group(1).unwrap();
+    assert!(found.verdict == Verdict::Clean && found.terms.last().index >= Index(last));
+    outcome.expect("a full disk blocks the trim");
+}
