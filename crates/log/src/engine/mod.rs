@@ -130,7 +130,7 @@ impl Engine {
     }
 
     pub fn check_lease(&self) -> Result<()> {
-        let lease = *self.lease.lock();
+        let lease = self.lease.lock();
         lease.length.map_or(Ok(()), |_| lease.check(self.disk.uptime()))
     }
 
