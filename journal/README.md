@@ -328,6 +328,7 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on the upgrade](runs/attack-on-the-upgrade.md) | Every part of cluster version 12 together, against three old programs. No answer was wrong, but lists were slow and states piled up. |
 | [An attack on the machine's record](runs/attack-on-the-machines-record.md) | Ordinary procedures with damaged or unwritable records, and three claims of impossibility, of which two fell. |
 | [An attack on the quarantine and the epoch](runs/attack-on-seeds.md) | Seeds in a row, contested leases, and users who are locked out. |
+| [An attack on the shared log, the lease and the last losses](runs/attack-on-groups.md) | Four ways to lose an entry, all fixed. A restored relaxed leader can still reuse a revision, and one new wait. |
 | [An attack on the adapters' lease](runs/attack-on-the-adapters.md) | The lease held. A sound member could stop as diverged, which is fixed, and a frozen process counts as a running copy. |
 | [An attack on last copies, hashes, paths and the log's vote](runs/attack-on-last-copies-and-paths.md) | No lost write or wrong answer. A held log could fill a disk in two ways, which are fixed. |
 | [Where the time goes](runs/where-the-time-goes.md) | Each stage of a write and each node's threads, beside the limit, at 2 TB and at high rates. |

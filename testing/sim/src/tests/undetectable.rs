@@ -8,7 +8,9 @@ use tidemark_log::Mode::Strict;
 use tidemark_log::{Entry, Index};
 use tidemark_replica::{InitRequest, InitToken};
 
+use super::doubt::lazy;
 use super::machines::grow_from_one;
+use super::restores::restore_leader_and_write;
 use super::scenario::{A_WHILE, heals};
 use crate::agenda::{TICK, Time};
 use crate::clients::RequestKind;
@@ -232,4 +234,21 @@ fn a_restore_that_looks_exactly_like_a_pause_loses_no_write() {
         world.run_for(3 * A_WHILE)
     };
     (0..12).try_for_each(run).unwrap();
+}
+
+/// All see the same if the leader was only paused, and one follower has lost power. Then nothing may be reported as lost.
+#[test]
+#[should_panic(expected = "have committed")]
+fn a_restored_relaxed_leader_reuses_no_revision_beside_a_follower_that_was_stopped() {
+    heals(&lazy(3), |world| {
+        world.may_fork_spread = true;
+        let ([leader, holder, away], mut images) = world.rest_and_take_images::<3>()?;
+        world.stop(away, Stop::Clean)?;
+        world.machines[away].boot_at = None;
+        world.write(leader, 1)?;
+        world.switch_off(&[leader, holder])?;
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.restart(&[holder, away], Stop::PowerLoss, &[])?;
+        world.run_for(2 * A_WHILE)
+    });
 }
