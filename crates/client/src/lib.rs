@@ -42,6 +42,8 @@ use self::queue::{Failed, Queue};
 /// The pause before a call is sent again doubles from the first of these to the second. A random part of it is left out.
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// `Duration::MAX` cannot be added to a time.
+const TIMEOUT_MAX: Duration = Duration::from_hours(24);
 
 /// How a [`Client`] reaches its cluster.
 #[derive(Clone, Debug)]
@@ -53,7 +55,7 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// The user, if the cluster has users on. The client logs in again when its token ends.
     pub login: Option<Login>,
-    /// How long a call may take, with all its attempts. It is 5 s by default.
+    /// How long a call may take, with all its attempts. It is 5 s by default, and a day at most.
     pub timeout: Duration,
     /// Whether a call is sent again after a node has refused it for a passing reason, such as overload. It is by default.
     pub retries: bool,
@@ -111,7 +113,8 @@ macro_rules! methods {
 
 impl Client {
     /// Starts to connect, on the present Tokio runtime. Calls wait for that.
-    pub fn new(config: Config) -> Self {
+    pub fn new(mut config: Config) -> Self {
+        config.timeout = config.timeout.min(TIMEOUT_MAX);
         let (queue, Config { timeout, retries, .. }) = (Arc::new(Queue::default()), config.clone());
         let router = tokio::spawn(router::run(config, Arc::clone(&queue))).abort_handle();
         Self(Arc::new(Inner { queue, router, timeout, retries }))
@@ -138,8 +141,7 @@ impl Client {
     async fn call(&self, request: Request) -> Result<Reply, Error> {
         let Inner { queue, timeout, retries, .. } = &*self.0;
         let (is_read, request) = (is_read(&request), Arc::new(request));
-        let (deadline, mut pause) =
-            (Instant::now() + (*timeout).min(Duration::from_hours(24)), PAUSE_MIN);
+        let (deadline, mut pause) = (Instant::now() + *timeout, PAUSE_MIN);
         loop {
             let (ticket, answered) = queue.push(Arc::clone(&request), is_read, deadline);
             let outcome = match timeout_at(deadline, answered).await {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use tidemark_etcd::{CallError, Client as Node};
+use tidemark_etcd::{CallError, Client as Node, Code};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 
@@ -31,6 +31,8 @@ const SEARCH_PAUSE_MAX: Duration = Duration::from_secs(5);
 /// How long a search waits for a leader once another node has answered, without and with a stream in use.
 const HURRIED: Duration = Duration::from_millis(20);
 const UNHURRIED: Duration = Duration::from_millis(500);
+/// A node that has no leader refuses a stream with this metadata.
+const NEEDS_LEADER: &[(&str, &str)] = &[("hasleader", "true")];
 
 pub(crate) async fn run(config: Config, queue: Arc<Queue>) {
     let node = |endpoint: &String| {
@@ -62,6 +64,7 @@ async fn connect(nodes: &[Node], queue: &Queue, follows_leader: bool) -> Stream 
             nodes.to_vec(),
             if follows_leader { HURRIED } else { UNHURRIED },
             follows_leader,
+            false,
         )
         .await
         {
@@ -73,11 +76,8 @@ async fn connect(nodes: &[Node], queue: &Queue, follows_leader: bool) -> Stream 
             && !is_passing(status)
         {
             // The login's own outcome may be unknown, but that of these attempts is not.
-            let failed = if status.code == tidemark_etcd::Code::Unknown {
-                Failed::Untaken
-            } else {
-                Failed::Refused
-            };
+            let failed =
+                if status.code == Code::Unknown { Failed::Untaken } else { Failed::Refused };
             for attempt in queue.take_all() {
                 let _ = attempt.outcome.send(Err(failed(status.clone())));
             }
@@ -88,13 +88,21 @@ async fn connect(nodes: &[Node], queue: &Queue, follows_leader: bool) -> Stream 
 }
 
 /// Opens a stream to each node. Returns that of a leader or of the first node, as `follows_leader` says, or else
-/// that of the earliest node which has answered.
+/// that of the earliest node which has answered. With `needs_leader`, it passes over the nodes that have none.
 async fn search(
     nodes: Vec<Node>,
     patience: Duration,
     follows_leader: bool,
+    needs_leader: bool,
 ) -> Result<Stream, CallError> {
-    let open = |(place, node)| async move { (place, Stream::open(node).await) };
+    let open = async move |node: Node| {
+        // The stream that is used lacks this metadata, so that its calls wait out an election.
+        if needs_leader {
+            Stream::open(node.with_metadata(NEEDS_LEADER)).await?;
+        }
+        Stream::open(node).await
+    };
+    let open = |(place, node)| async move { (place, open(node).await) };
     let mut opening: JoinSet<_> = nodes.into_iter().enumerate().map(open).collect();
     let (mut found, mut error) = (Vec::new(), None);
     let mut deadline = Instant::now() + Duration::from_hours(24);
@@ -156,7 +164,7 @@ async fn serve(
             }
             _ = looks.tick(), if stream.open_count() > 0 || scout.wants_leader(stream) => {
                 // A node answers every request by its deadline.
-                if stream.silence() > config.timeout.saturating_add(SILENCE_MAX) {
+                if stream.silence() > config.timeout + SILENCE_MAX {
                     stream.abandon("it is silent");
                 }
                 scout.look(stream);
@@ -171,30 +179,37 @@ async fn serve(
 /// Silence alone is no reason to leave. A scan of a second would otherwise be begun at one node after another, and
 /// never be finished. So a silent node is *pinged*, by opening another stream to it.
 struct Scout {
+    /// They begin after the node in use, so that two bad nodes cannot keep a client between them.
     others: Vec<Node>,
     follows_leader: bool,
     searching: JoinSet<Result<Stream, CallError>>,
     searched_at: Option<Instant>,
     pause: Duration,
-    /// It gives whether the node has answered.
-    pinging: JoinSet<bool>,
-    is_unreachable: bool,
+    pinging: JoinSet<Ping>,
+    /// The worst of the present silence.
+    ping: Ping,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Ping {
+    Answered,
+    /// The node holds each write until its deadline, although the others may be serving.
+    Leaderless,
+    Missed,
 }
 
 impl Scout {
     fn new(used: &Stream, nodes: &[Node], follows_leader: bool) -> Self {
+        let is_other = |it: &&Node| it.address() != used.node.address();
+        let (before, rest) = nodes.split_at(nodes.iter().take_while(is_other).count());
         Self {
-            others: nodes
-                .iter()
-                .filter(|it| it.address() != used.node.address())
-                .cloned()
-                .collect(),
+            others: rest.iter().chain(before).filter(is_other).cloned().collect(),
             follows_leader,
             searching: JoinSet::new(),
             searched_at: None,
             pause: LOOK_INTERVAL,
             pinging: JoinSet::new(),
-            is_unreachable: false,
+            ping: Ping::Answered,
         }
     }
 
@@ -205,9 +220,8 @@ impl Scout {
     /// Begins a search, if one is due.
     fn look(&mut self, used: &Stream) {
         let is_silent = used.silence() > SILENCE_MAX;
-        let has_missed_ping =
-            self.pinging.try_join_next().is_some_and(|it| matches!(it, Ok(false)));
-        self.is_unreachable = is_silent && (self.is_unreachable || has_missed_ping);
+        let ping = self.pinging.try_join_next().and_then(Result::ok).unwrap_or(Ping::Answered);
+        self.ping = if is_silent { self.ping.max(ping) } else { Ping::Answered };
         let is_troubled = is_silent || used.was_unavailable;
         let pause = self.pause.min(if is_troubled { SILENCE_MAX } else { SEARCH_PAUSE_MAX });
         let is_due =
@@ -219,14 +233,16 @@ impl Scout {
             self.others.clone(),
             if is_troubled { HURRIED } else { UNHURRIED },
             self.follows_leader,
+            self.ping != Ping::Missed,
         ));
         if is_silent && self.pinging.is_empty() {
-            let node = used.node.with_timeout(PING_TIMEOUT);
+            let node = used.node.with_timeout(PING_TIMEOUT).with_metadata(NEEDS_LEADER);
             self.pinging.spawn(async {
-                !matches!(
-                    Stream::open(node).await,
-                    Err(CallError::NoAnswer(_) | CallError::NotSent(_))
-                )
+                match Stream::open(node).await {
+                    Err(CallError::NoAnswer(_) | CallError::NotSent(_)) => Ping::Missed,
+                    Err(CallError::Status(it)) if it.code == Code::Unavailable => Ping::Leaderless,
+                    _ => Ping::Answered,
+                }
             });
         }
     }
@@ -237,7 +253,7 @@ impl Scout {
         (self.searched_at, self.pause) =
             (Some(Instant::now()), (self.pause * 2).min(SEARCH_PAUSE_MAX));
         let (was_unavailable, found) = (std::mem::take(&mut used.was_unavailable), found?);
-        if used.silence() > SILENCE_MAX && (self.is_unreachable || found.term > used.term) {
+        if used.silence() > SILENCE_MAX && (self.ping != Ping::Answered || found.term > used.term) {
             used.abandon_reads();
             return Some(found);
         }

@@ -20,7 +20,8 @@ const REQUESTS_FIELD: u32 = 1;
 /// A message takes no further request once it has this size.
 const MESSAGE_BYTES_ENOUGH: usize = 1 << 20;
 /// A node's deadline is earlier than the caller's by this much, or by a tenth, so that its answer is in time.
-const HEAD_START: Duration = Duration::from_millis(100);
+/// A node notices a deadline up to two of its ticks late, and those grow with its `election-timeout`.
+const HEAD_START: Duration = Duration::from_millis(500);
 
 pub(crate) struct Stream {
     pub node: Node,

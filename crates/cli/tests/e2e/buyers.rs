@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;
 use crate::gateway::{Curl, base64};
-use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually, tidemark};
+use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually, tidemark, within_limit};
 use crate::tls::Certificates;
 use crate::users::{SALES, as_root, next, watch, with_users};
 
@@ -162,7 +162,7 @@ impl Buyers {
     /// Sells the rest, and checks the record against the key's history and the stored orders.
     async fn finish(self, cluster: &Cluster, opened_at: i64) -> Vec<Sale> {
         self.are_greedy.store(true, SeqCst);
-        crate::program::within_limit("the last sales", self.tasks.join_all()).await;
+        within_limit("the last sales", self.tasks.join_all()).await;
         let sales = std::mem::take(&mut *self.record.lock().unwrap());
         let node = tidemark_etcd::Client::new(&cluster.nodes[cluster.leader().await].client)
             .with_timeout(TIME_LIMIT);
@@ -323,6 +323,53 @@ async fn the_client_turns_to_a_follower_if_only_its_own_way_to_the_leader_is_cut
     }
     client.range(pb::RangeRequest { key: KEY.into(), ..Default::default() }).await.unwrap();
     assert_eq!(client.endpoint(), Some(follower));
+}
+
+/// A client that begins at the first of these nodes, whether it leads or not.
+async fn staying_client(cluster: &Cluster, order: &[usize], retries: bool) -> Client {
+    let mut config = Config::new(order.iter().map(|it| &cluster.nodes[*it].client));
+    (config.follows_leader, config.timeout, config.retries) = (false, Duration::MAX, retries);
+    // It takes another node if the first is slow to answer.
+    let connect = async || {
+        let client = Client::new(config.clone());
+        let used = eventually("a node", async || client.endpoint().ok_or("none")).await;
+        if used == config.endpoints[0] { Ok(client) } else { Err(used) }
+    };
+    eventually("the first node", connect).await
+}
+
+#[tokio::test]
+async fn the_client_gets_past_two_nodes_that_refuse_every_call() {
+    let cluster = Cluster::start(5, "").await;
+    let leader = cluster.leader().await;
+    let order = [1, 2, 3].map(|it| (leader + it) % 5);
+    for removed in &order[..2] {
+        let id = cluster.nodes[*removed].status().await.member_id;
+        let (at, remove) = (&cluster.nodes[leader].client, format!("member remove {id:x}"));
+        eventually("the removal", async || etcdctl(at, &remove).await).await;
+        cluster.nodes[*removed].await_reason("not a member").await;
+    }
+    within_limit("a put", open(&staying_client(&cluster, &order, true).await)).await;
+}
+
+#[tokio::test]
+async fn the_client_leaves_a_follower_that_is_cut_off_from_the_others() {
+    let (cluster, network) = Cluster::start_on_links("").await;
+    let follower = cluster.follower().await;
+    let order = [0, 1, 2].map(|it| (follower + it) % 3);
+    let client = staying_client(&cluster, &order, false).await;
+    network.change_links_from(follower, |link| link.delay = TIME_LIMIT * 2);
+    network.change_links_to(follower, |link| link.delay = TIME_LIMIT * 2);
+    // The follower holds this for 5 s. The client must not need its answer to leave.
+    let held = client.put(put(KEY.to_owned(), 1));
+    let at = &cluster.nodes[follower].client;
+    let has_left = async || client.endpoint().filter(|it| it != at).ok_or("it has not");
+    tokio::select! {
+        biased;
+        _ = eventually("the client to leave", has_left) => {}
+        outcome = held => panic!("it has waited for {outcome:?}"),
+    }
+    eventually("a put", async || client.put(put(KEY.to_owned(), 2)).await).await;
 }
 
 #[test]
