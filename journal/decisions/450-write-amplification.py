@@ -25,8 +25,8 @@ def run(load: list[tuple[float, float]], policy: str) -> float:
         carried = [0.0] * len(load)
 
         def cost(file: list[Any], now: int = now) -> float:
-            share = sum(file[2]) / file[0]
-            return -(1 - share) * (now - file[1]) / (1 + share) if policy == "by age" else share
+            share: float = sum(file[2]) / file[0]
+            return -(1 - share) * (now - float(file[1])) / (1 + share) if policy == "by age" else share
 
         while sum(it[0] for it in files) + sum(carried) > 4 / 3 * FILES:
             at = min(range(len(files)), key=lambda at: cost(files[at]))
