@@ -237,3 +237,28 @@ pub fn a_write_that_was_prepared_in_an_earlier_term_is_not_ordered() {
     heals(&plan, scenario);
     breaks(Promise::Linearizability, Mutant::AcceptForeignTicket, &plan, scenario);
 }
+
+/// The successor is paused, so the hand-over lasts until after the prefetches have ended.
+#[test]
+fn a_leader_that_is_handing_over_proposes_no_write_that_it_had_begun() {
+    heals(&roomy(32), |world| {
+        let [leader, _, successor] = world.leader_first();
+        let usual_max = std::mem::replace(&mut world.latency.read.usual_max, 3 * TICK);
+        let mut calls = Vec::new();
+        for _ in 0..50 {
+            calls.push(world.request(leader, RequestKind::Put));
+            world.run_for(TICK / 50)?;
+        }
+        world.latency.read.usual_max = usual_max;
+        world.inject(Fault::Pause { machine: successor, lasts: 8 * TICK })?;
+        world.call(leader, Operation::MoveLeader(world.node(successor).identity().disk));
+        world.until("the hand-over begins", |it| it.node(leader).is_handing_over())?;
+        let next = world.node(leader).next_index();
+        assert!(next.0 < 50, "no write is left to be ordered");
+        while world.node(leader).is_handing_over() {
+            assert_eq!(world.node(leader).next_index(), next);
+            world.step()?;
+        }
+        all_succeed(world, calls)
+    });
+}
