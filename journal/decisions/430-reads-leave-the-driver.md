@@ -49,7 +49,7 @@ The finished build then ran in turn with `338e9e33`, on 14 cores whose neighbour
 ## Wrong guesses
 
 - **That a turn of a fixed length would do.** A thread first served about 40 reads between two passes over its sockets. With too little CPU, it then spent its time on receiving, and answered none of 30,000 reads/s within their 2 s.
-  That is probably the prototype's 200 ms, and the p99 of 24.5 above. A turn now grows with the reads that have arrived since the last. A thread that lacks time so slows its busiest sockets, and only costly reads queue and are shed.
+  That is probably the prototype's 200 ms, and the p99 of 24.5 above. A turn now grows with the reads that have arrived since the last. A thread that lacks time so slows its busiest sockets, and only costly reads queue and are shed. That [left a flood of scans unshed](../bugs/a-flood-of-scans-waited-in-the-sockets.md), so scans no longer count.
 - **That short scans would mostly hit the cache.** In the runs above their workers still took 0.8 cores, against 1.1 before, and the client threads took 0.9 more. We suppose that one of ten values is nearly always cold,
   since sealed segments leave the page cache. Such a scan is begun twice. A thread could stop trying scans while most of them miss, which is not built.
 - **That the driver was what reads cost.** It was a small part. See [decision 431](431-the-layout-of-threads.md) for where the time goes.

@@ -1,0 +1,27 @@
+# A flood of scans waited in the sockets, and writes waited behind it
+
+**Found by** [an attack](../runs/attack-on-the-hot-path.md), before any release had it.
+
+**How it showed.** `bench` offered one node 80,000 scans and 1,000 writes a second, on the same 100 connections. Nothing was refused, and most writes timed out.
+The build before [decision 430](../decisions/430-reads-leave-the-driver.md) refused most scans, and served 860 to 940 writes a second, against 50 to 90.
+
+**Cause.** A thread's turn grew with each read that had arrived, so it served all that it received. In one run the node answered 398,000 of 400,000 scans, in 72 ms on average, while their clients waited for a second.
+The backlog lay in the sockets, where the limit on reads cannot see it.
+
+**Fix.** A scan no longer lengthens the turn. So scans queue in the node, and the limit sheds them. Each cell has three runs of 6 s on a crowded machine, with up to 10, 50 and 50 keys in a scan.
+
+| Variant | Writes/s of 1,000 | Scans/s, thousands | Calls that timed out, thousands |
+|---|---|---|---|
+| Before | 521, 554, 342 | 41, 43, 26 | 237, 217, 324 |
+| **A scan does not lengthen the turn** | 986, 1,006, 916 | 17, 28, 14 | 3, 56, 72 |
+| A scan counts as 160 more rows | 994, 843, 887 | 34, 7, 16 | 62, 76, 87 |
+| Scans go to the core, as they used to | 996, 1,003, 1,003 | 16, 13, 16 | 0, 0, 0 |
+
+The last variant has the fewest timeouts, but gives up the decision for scans. It is the better choice if they never show a gain there.
+
+**Test.** `a_thread_that_seldom_gets_a_turn_sheds_a_flood_of_scans`.
+
+**Cost.** A flooded node serves about half as many scans. The effect on a node just below its capacity was not measured.
+
+**Still open.** A flood of reads of single keys waits in the sockets in the same way. At 150,000 a second, the node served 70,000 of them and 480 of 1,000 writes, and refused nothing.
+The earlier build served 34,000 and 54,000, with 390 and 790 writes. Writes on a connection of their own were all served.
