@@ -330,6 +330,7 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on the quarantine and the epoch](runs/attack-on-seeds.md) | Seeds in a row, contested leases, and users who are locked out. |
 | [An attack on the shared log, the lease and the last losses](runs/attack-on-groups.md) | Four ways to lose an entry, all fixed. A restored relaxed leader can still reuse a revision, and one new wait. |
 | [An attack on the adapters' lease](runs/attack-on-the-adapters.md) | The lease held. A sound member could stop as diverged, which is fixed, and a frozen process counts as a running copy. |
+| [An attack on the hot path](runs/attack-on-the-hot-path.md) | Ordered batches and shared reads gave no wrong answer. A flood of scans was not shed, which is fixed. |
 | [An attack on last copies, hashes, paths and the log's vote](runs/attack-on-last-copies-and-paths.md) | No lost write or wrong answer. A held log could fill a disk in two ways, which are fixed. |
 | [An attack on the batched stream, `Add` and the client](runs/attack-on-the-stream.md) | No lost write, double sale or wrong answer. The client could stay with nodes that cannot serve, which is fixed. |
 | [Where the time goes](runs/where-the-time-goes.md) | Each stage of a write and each node's threads, beside the limit, at 2 TB and at high rates. |
