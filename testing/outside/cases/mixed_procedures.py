@@ -1,5 +1,6 @@
 """The operator's procedures in an unfinished upgrade from the last release (PREVIOUS_BINARY), with either program as node and as tool."""
 import os, shutil, signal, subprocess
+from pathlib import Path
 
 from cases import case
 from cases.procedure_walk import Walk
@@ -14,6 +15,7 @@ class MixedWalk(Walk):
     def __init__(self, rig, **flags):
         self.programs = self.released, self.current = os.environ["PREVIOUS_BINARY"], rig.binary
         rig.binary, self.is_finished = self.released, False
+        self.new_seed = None  # the directory that the new program has begun to make a seed
         super().__init__(rig, **flags)
         self.doing = "the first roll"
         self.run_old_on(self.nodes[:1])
@@ -38,7 +40,26 @@ class MixedWalk(Walk):
     def tool(self, *argv):
         self.rig.binary = self.any_program()
         self.say("the tool is", "old" if self.rig.binary == self.released else "new")
+        if self.rig.binary == self.released and self.new_seed in argv:
+            self.old_verify_changes_nothing(self.new_seed)
+            self.rig.binary = self.current
+        self.note_seed(argv)
         return super().tool(*argv)
+
+    def interrupt(self, *argv, **options):
+        self.note_seed(argv)
+        return super().interrupt(*argv, **options)
+
+    def note_seed(self, argv: tuple) -> None:
+        if self.rig.binary == self.current and "--accept-loss" in argv:
+            self.new_seed = argv[1]
+
+    def old_verify_changes_nothing(self, seed: Path) -> None:
+        """There is no way back from the new program's `recover`. The old one may refuse its seed, but only for its version."""
+        before = contents(seed)
+        status, words = super().tool("verify", seed)
+        self.need(status == 0 or (status == 1 and "version" in words), f"the old verify ended with {status}: {words[-400:]}")
+        self.need(contents(seed) == before, "the old verify changed a new seed")
 
     def roll(self):
         with self.load():
