@@ -19,6 +19,7 @@ use crate::archive::{Archive, patiently};
 use crate::error::ArchiveError;
 use crate::format::base_object_name;
 use crate::ledger::{Ledger, unix_millis};
+use crate::runs::AHEAD_BYTES_MAX;
 use crate::target::Target;
 
 /// How long a checkpoint may take to become durable on a majority.
@@ -42,9 +43,11 @@ impl Archive {
     }
 
     /// Fetches the tables of the target's base into `work`, unless that base is the empty state. Its values stay here.
+    /// It is read for a store with `memory_bytes`.
     pub fn open_base(
         &self,
         target: &Target,
+        memory_bytes: usize,
         work: &Path,
         on_bytes: &mut (dyn FnMut(usize) + Send),
     ) -> Result<Option<Backup>, ArchiveError> {
@@ -56,7 +59,7 @@ impl Archive {
                 "it is of another revision than the manifest says",
             ));
         }
-        Ok(Some(stored.open(Arc::new(self.clone()), work, on_bytes)?))
+        Ok(Some(stored.open((Arc::new(self.clone()), memory_bytes), work, on_bytes)?))
     }
 
     /// Takes `store` to the target, from its base or from wherever an earlier call with that base has got.
@@ -69,16 +72,18 @@ impl Archive {
         let Base { index: base_index, hash: base_hash, .. } = target.base;
         let applied = store.progress().position.index;
         assert!(applied >= base_index, "the base has been restored");
-        let runs = self.read_runs(&target.spans, applied + 1..=target.index).map(|run| {
-            let (span, entries) = run.map_err(|why| why.to_string())?;
-            if crate::verify::contradicts(&entries, base_index, base_hash) {
-                return Err(format!(
-                    "{} is of another history than its base",
-                    crate::format::span_name(&span)
-                ));
-            }
-            Ok(Run { entries, hash: None })
-        });
+        let ahead_bytes = AHEAD_BYTES_MAX.min(store.memory_bytes() as u64 / 8);
+        let runs =
+            self.read_runs(&target.spans, applied + 1..=target.index, ahead_bytes).map(|run| {
+                let (span, entries) = run.map_err(|why| why.to_string())?;
+                if crate::verify::contradicts(&entries, base_index, base_hash) {
+                    return Err(format!(
+                        "{} is of another history than its base",
+                        crate::format::span_name(&span)
+                    ));
+                }
+                Ok(Run { entries, hash: None })
+            });
         store.replay(runs, target.index, &mut |progress| on_index(progress.position.index))?;
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::error::ArchiveError;
 
 /// So many objects are fetched at a time, unless they would take more memory than this.
 const AHEAD_MAX: usize = 32;
-const AHEAD_BYTES_MAX: u64 = 128 << 20;
+pub(crate) const AHEAD_BYTES_MAX: u64 = 128 << 20;
 
 impl Archive {
     /// The runs under `spans` that have some of these `entries`, in order. After a bad page it goes on with the next.
@@ -47,9 +47,10 @@ impl Archive {
         &self,
         spans: &[Span],
         entries: RangeInclusive<Index>,
+        ahead_bytes_max: u64,
     ) -> impl Iterator<Item = Result<(Span, Vec<Entry>), ArchiveError>> + Send + use<> {
         let sized = self.walk(spans, entries).map(|it| (it.as_ref().map_or(0, |it| it.bytes), it));
-        self.in_order(sized, |archive, span| {
+        self.in_order((sized, ahead_bytes_max), |archive, span| {
             let span = span?;
             archive.run(&span).map(|entries| (span, entries))
         })
@@ -62,7 +63,7 @@ impl Archive {
         I: Iterator<Item = (u64, T)> + Send,
     >(
         &self,
-        items: I,
+        (items, ahead_bytes_max): (I, u64),
         read: fn(&Self, T) -> R,
     ) -> impl Iterator<Item = R> + Send + use<T, R, I> {
         let (archive, mut items) = (self.clone(), items.fuse());
@@ -70,7 +71,7 @@ impl Archive {
         std::iter::from_fn(move || {
             let runtime = archive.bucket.runtime();
             while ahead.len() < AHEAD_MAX
-                && ahead_bytes < AHEAD_BYTES_MAX
+                && ahead_bytes < ahead_bytes_max
                 && let Some((bytes, item)) = items.next()
             {
                 let archive = archive.clone();

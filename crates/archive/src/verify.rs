@@ -9,6 +9,7 @@ use tidemark_log::{Entry, Index};
 use crate::archive::Archive;
 use crate::error::ArchiveError;
 use crate::format;
+use crate::runs::AHEAD_BYTES_MAX;
 
 /// The size to assume for an object of a base, before it is read.
 const OBJECT_BYTES: u64 = 8 << 20;
@@ -38,7 +39,8 @@ impl Archive {
             let read = |archive: &Self, id| {
                 archive.object(&format::base_object_name(id), id).map(|it| (id, it.len()))
             };
-            for outcome in self.in_order(objects.into_iter().map(|it| (OBJECT_BYTES, it)), read) {
+            let sized = objects.into_iter().map(|it| (OBJECT_BYTES, it));
+            for outcome in self.in_order((sized, AHEAD_BYTES_MAX), read) {
                 match outcome {
                     Ok((id, bytes)) => {
                         sound.insert(id);
@@ -48,7 +50,8 @@ impl Archive {
                 }
             }
         }
-        for run in self.read_runs(&manifest.spans, manifest.pruned_through + 1..=Index(u64::MAX)) {
+        let entries = manifest.pruned_through + 1..=Index(u64::MAX);
+        for run in self.read_runs(&manifest.spans, entries, AHEAD_BYTES_MAX) {
             let checked = run.and_then(|(span, entries)| {
                 on_bytes(span.bytes as usize);
                 check_run(manifest, &span, &entries)

@@ -37,7 +37,7 @@ pub fn restore(
     clock::check_against_backup(backup.path(), std::time::SystemTime::now())?;
     refuse_if_in_the_way(backup.path(), config)?;
     make_seed(config, &backup.listing().encode(), |marker| {
-        install(backup, &config.state_dir(), on_bytes).or_else(|error| {
+        install(backup, config, on_bytes).or_else(|error| {
             if error.is_damage() {
                 // The damage may be in our copy as well as in the backup.
                 marker.start_over(config, &[])?;
@@ -73,10 +73,11 @@ pub fn restore_archive(
     }
     let (origin, state_dir) = (format!("{location} {:?}", target.base), config.state_dir());
     make_seed(config, origin.as_bytes(), |marker| {
-        if open_store(&state_dir).map_or(true, |it| it.progress().position.index > target.index) {
+        let applied = open_store(&state_dir, store_config(config)).map(|it| it.progress().position);
+        if applied.map_or(true, |it| it.index > target.index) {
             marker.start_over(config, origin.as_bytes())?;
         }
-        build_state(archive, target, &state_dir, check, on_step)
+        build_state(archive, target, (&state_dir, store_config(config)), check, on_step)
     })
 }
 
@@ -84,11 +85,11 @@ pub fn restore_archive(
 pub fn build_state(
     archive: &Archive,
     target: &Target,
-    state_dir: &Path,
+    (state_dir, config): (&Path, StoreConfig),
     check: CheckBase<'_>,
     on_step: &mut (dyn FnMut(Step) + Send),
 ) -> Result<Store, NodeError> {
-    let (store, work) = (open_store(state_dir)?, state_dir.join(ARCHIVE_WORK));
+    let (store, work) = (open_store(state_dir, config)?, state_dir.join(ARCHIVE_WORK));
     let unusable = |why: ArchiveError| refused(&why.to_string());
     if store.progress().position.index < target.base.index {
         // The restore counts the tables a second time.
@@ -97,8 +98,8 @@ pub fn build_state(
             early_bytes += bytes;
             on_step(Step::Copied(bytes));
         };
-        let base = archive.open_base(target, &work, &mut on_table).map_err(unusable)?;
-        let base = base.expect("only the empty state has no objects");
+        let base = archive.open_base(target, store.memory_bytes(), &work, &mut on_table);
+        let base = base.map_err(unusable)?.expect("only the empty state has no objects");
         check(&base).map_err(|why| refused(&why))?;
         store.restore(&base, &mut |bytes| {
             on_step(Step::Copied(bytes.saturating_sub(early_bytes)));
@@ -164,16 +165,23 @@ fn refuse_if_in_the_way(backup: &Path, config: &Config) -> Result<(), NodeError>
 /// Takes the backup in as if a peer had sent it, so every byte is checked on the way.
 fn install(
     backup: &Backup,
-    state_dir: &Path,
+    config: &Config,
     mut on_bytes: impl FnMut(usize) + Send,
 ) -> Result<Store, StoreError> {
-    let store = open_store(state_dir)?;
+    let store = open_store(&config.state_dir(), store_config(config))?;
     store.restore(backup, &mut on_bytes)?;
     Ok(store)
 }
 
-fn open_store(state_dir: &Path) -> Result<Store, StoreError> {
-    Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))
+/// A restore runs where the node will, so it keeps to the node's `--memory-limit`. It takes up to the store's memory for
+/// what it reads ahead, and up to 400 MB for the values on their way. More than the default gains nothing.
+fn store_config(config: &Config) -> StoreConfig {
+    let memory_bytes = config.resident_bytes_max.saturating_sub(512 << 20) / 3 * 2;
+    StoreConfig::with_memory(memory_bytes.clamp(32 << 20, 1 << 30) as usize)
+}
+
+fn open_store(state_dir: &Path, config: StoreConfig) -> Result<Store, StoreError> {
+    Store::open(state_dir, config, Arc::new(|_| true))
 }
 
 /// Whether a restore replaces what has this name in the state's directory.

@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use crate::config::Config;
 use crate::error::NodeError;
 use crate::observe::shared_status::SharedStatus;
+use crate::workers::space::free_bytes;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// An alarm is logged when it begins, and then this often.
@@ -176,10 +177,8 @@ impl Ledger for Member {
         else {
             return Ok(());
         };
-        let space = rustix::fs::statvfs(shared).map_err(|why| why.to_string())?;
-        if space.f_bavail.saturating_mul(space.f_frsize)
-            < 2 * self.sources.status.latest().disk_reserve_bytes
-        {
+        let reserve_bytes = self.sources.status.latest().disk_reserve_bytes;
+        if free_bytes(&shared).is_some_and(|free_bytes| free_bytes < 2 * reserve_bytes) {
             return Err(format!(
                 "{} is on this node's own disk, which is nearly full",
                 directory.display()

@@ -104,8 +104,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         [("restore from a directory", Some(local)), ("restore from objects", None)]
     {
         let (store, began) = (open(name)?, Instant::now());
-        let backup =
-            backup.map_or_else(|| stored.open(bucket.clone(), &dir.join("down"), &mut drop), Ok)?;
+        let backup = backup.map_or_else(
+            || stored.open((bucket.clone(), store.memory_bytes()), &dir.join("down"), &mut drop),
+            Ok,
+        )?;
         store.restore(&backup, &mut drop)?;
         report(name, backup.listing().bytes(), began);
         assert_eq!(store.progress(), progress);

@@ -12,7 +12,7 @@ use tidemark_etcd::pb::RangeRequest;
 use tidemark_kv::auth::Principal;
 use tidemark_kv::{Request, Response, read};
 use tidemark_offline::restore::build_state;
-use tidemark_store::Store;
+use tidemark_store::{Store, StoreConfig};
 use tidemark_task::errln;
 
 use super::{Building, Source, line};
@@ -42,8 +42,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let work = work_dir::create_in(&parent)
         .with_context(|| format!("cannot write in {}", parent.display()))?;
     let mut building = Building::start(&target);
-    let store =
-        build_state(&archive, &target, work.path(), &|_| Ok(()), &mut |step| building.show(step));
+    let state = (work.path(), StoreConfig::default());
+    let store = build_state(&archive, &target, state, &|_| Ok(()), &mut |step| building.show(step));
     drop(building);
     let count = print(&store.context("the state cannot be built")?, args.prefix.as_bytes())?;
     errln!("{count} keys, as of revision {}", target.index.0);

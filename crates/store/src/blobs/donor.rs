@@ -23,7 +23,7 @@ use crate::slot::Slot;
 /// A request for this many bytes of one file is a transfer's, which must not fill the page cache.
 const UNCACHED_BYTES_MIN: usize = 64 << 10;
 /// One list covers at most this many files.
-const LISTED_FILES_MAX: usize = 256;
+pub(super) const LISTED_FILES_MAX: usize = 256;
 
 /// The blobs of a database that has `applied` at least this far, as a peer may ask for them.
 pub(super) struct Donor<'a, T> {

@@ -1,6 +1,7 @@
 //! The blobs of one database, as the rest of the crate sees them.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,7 +16,7 @@ use super::catalog::{BlobCatalog, Location};
 use super::collect::{Collector, Run};
 use super::context::BlobContext;
 use super::damage::{DAMAGE_FILE, DamageReport, Fate, KnownDamage};
-use super::donor::Donor;
+use super::donor::{Donor, LISTED_FILES_MAX};
 use super::file::{BlobFile, BlobRead, CheckInRow, OpenFiles};
 use super::flush::BlobFlusher;
 use super::horizon::Horizon;
@@ -87,6 +88,15 @@ impl BlobStore {
     /// Whether this value is known to have no intact copy here.
     pub fn is_recorded_as_missing(&self, id: ValueId) -> bool {
         self.catalog.damage().fate(id).is_some()
+    }
+
+    /// Reads the first files with some of these `ids` again, to name the one that could not give them, and why.
+    pub fn find_fault(&self, ids: &RangeInclusive<ValueId>) -> Option<StoreError> {
+        let files = self.catalog.files();
+        let files = &files[files.partition_point(|file| file.last() < ids.start().index)..];
+        let listed = files.iter().take_while(|file| file.first() <= ids.end().index);
+        let of_slots = listed.take(LISTED_FILES_MAX).find_map(|file| file.slots().err());
+        of_slots.or_else(|| files.first()?.read_whole().err())
     }
 
     fn new(path: &Path, list: BlobList, damage: KnownDamage, context: Arc<BlobContext>) -> Self {

@@ -22,6 +22,8 @@ pub(crate) const OBJECT_BYTES: usize = if cfg!(test) { 96 << 10 } else { 16 << 2
 const READ_AHEAD_OBJECTS: usize = 4;
 /// A restore writes six files at once. They overlap seven of the backup's, which have their slots too.
 const READ_OBJECTS_MAX: usize = 48;
+/// With little memory it is on one file of the backup: two objects of values, and their slots.
+const READ_OBJECTS_MIN: usize = 3;
 /// A new backup reads its base's slots only once, and a value only if its donors lack that.
 const BASE_OBJECTS_MAX: usize = 2;
 const STUB_PREFIX: &str = "objects:";
@@ -65,12 +67,16 @@ impl Stub {
         std::os::unix::fs::symlink(text, path)
     }
 
+    fn len_of(&self, place: usize) -> usize {
+        (self.size - (place * OBJECT_BYTES) as u64).min(OBJECT_BYTES as u64) as usize
+    }
+
     /// Reads the object at this `place`.
     pub fn get(&self, place: usize, objects: &dyn Objects) -> Result<Bytes, ObjectFailure> {
         let id = &self.objects[place];
         let bytes = objects.get(id).map_err(ObjectFailure)?;
-        let len = (self.size - (place * OBJECT_BYTES) as u64).min(OBJECT_BYTES as u64);
-        if bytes.len() as u64 != len {
+        let len = self.len_of(place);
+        if bytes.len() != len {
             let (id, found) = (hex::encode(id), bytes.len());
             return Err(ObjectFailure(format!("the object {id} has {found} bytes, and not {len}")));
         }
@@ -81,6 +87,11 @@ impl Stub {
 /// How many objects a file of this size has.
 pub(crate) fn object_count(size: u64) -> u64 {
     size.div_ceil(OBJECT_BYTES as u64)
+}
+
+/// How many full objects a reader may keep, beside a store with this much memory.
+pub(crate) fn objects_in_memory(memory_bytes: usize) -> usize {
+    (memory_bytes / 4 * 3 / OBJECT_BYTES).clamp(READ_OBJECTS_MIN, READ_OBJECTS_MAX)
 }
 
 /// Cuts the bytes of one file into objects.
@@ -124,9 +135,9 @@ pub(crate) struct ObjectDisk {
 }
 
 impl ObjectDisk {
-    /// A disk for reading whole files.
-    pub fn reading(objects: Arc<dyn Objects>) -> Arc<dyn Disk> {
-        Arc::new(Self { cache: Cache::new(objects, READ_OBJECTS_MAX), sink: None })
+    /// A disk for reading whole files, which keeps so many [full objects](objects_in_memory).
+    pub fn reading(objects: Arc<dyn Objects>, full_objects_max: usize) -> Arc<dyn Disk> {
+        Arc::new(Self { cache: Cache::new(objects, full_objects_max), sink: None })
     }
 
     /// A disk whose new blob files go to `sink`.
@@ -140,9 +151,7 @@ impl Disk for ObjectDisk {
         let (cache, is_read) =
             (self.cache.clone(), matches!(mode, OpenMode::Read | OpenMode::ReadDirect));
         match (Stub::at(path), self.sink.clone()) {
-            (Some(stub), sink) if is_read => {
-                Ok(Arc::new(StoredFile { stub: stub.into(), cache, reads_ahead: sink.is_none() }))
-            }
+            (Some(stub), _) if is_read => Ok(Arc::new(StoredFile { stub: stub.into(), cache })),
             (Some(_), _) => Err(io::ErrorKind::AlreadyExists.into()),
             (None, Some(sink)) if mode == OpenMode::Create && is_blob_file(path) => {
                 let upload = Mutex::new(Some(Upload::default()));
@@ -212,23 +221,31 @@ type Arrival = Arc<OnceLock<Result<Bytes, ObjectFailure>>>;
 /// The objects that were used last, with the latest at the back.
 struct Cache {
     objects: Arc<dyn Objects>,
-    recent: Mutex<VecDeque<(ObjectId, Arrival)>>,
-    count_max: usize,
+    /// Each has its length.
+    recent: Mutex<VecDeque<(ObjectId, Arrival, usize)>>,
+    full_objects_max: usize,
 }
 
 impl Cache {
-    fn new(objects: Arc<dyn Objects>, count_max: usize) -> Arc<Self> {
-        Arc::new(Self { objects, recent: Mutex::default(), count_max })
+    fn new(objects: Arc<dyn Objects>, full_objects_max: usize) -> Arc<Self> {
+        Arc::new(Self { objects, recent: Mutex::default(), full_objects_max })
+    }
+
+    /// A small cache would drop what was read ahead before its turn came.
+    fn objects_ahead(&self) -> usize {
+        READ_AHEAD_OBJECTS * self.full_objects_max / READ_OBJECTS_MAX
     }
 
     /// Also returns whether nobody has asked for it yet. A read that has failed is tried again.
-    fn arrival(&self, id: ObjectId) -> (Arrival, bool) {
-        let mut recent = self.recent.lock();
+    fn arrival(&self, stub: &Stub, place: usize) -> (Arrival, bool) {
+        let (id, mut recent) = (stub.objects[place], self.recent.lock());
         let known = recent.iter().position(|it| it.0 == id).and_then(|at| recent.remove(at));
         let known = known.map(|it| it.1).filter(|it| !matches!(it.get(), Some(Err(_))));
         let (is_new, arrival) = (known.is_none(), known.unwrap_or_default());
-        recent.push_back((id, arrival.clone()));
-        if recent.len() > self.count_max {
+        recent.push_back((id, arrival.clone(), stub.len_of(place)));
+        while recent.len() > READ_OBJECTS_MAX
+            || recent.iter().map(|it| it.2).sum::<usize>() > self.full_objects_max * OBJECT_BYTES
+        {
             recent.pop_front();
         }
         (arrival, is_new)
@@ -239,24 +256,18 @@ impl Cache {
 struct StoredFile {
     stub: Arc<Stub>,
     cache: Arc<Cache>,
-    reads_ahead: bool,
 }
 
 impl StoredFile {
     fn object(&self, place: usize) -> Result<Bytes, ObjectFailure> {
-        let ahead = (place + 1..self.stub.objects.len()).take(if self.reads_ahead {
-            READ_AHEAD_OBJECTS
-        } else {
-            0
-        });
-        for next in ahead {
-            let (arrival, true) = self.cache.arrival(self.stub.objects[next]) else { continue };
+        for next in (place + 1..self.stub.objects.len()).take(self.cache.objects_ahead()) {
+            let (arrival, true) = self.cache.arrival(&self.stub, next) else { continue };
             let (stub, objects) = (self.stub.clone(), self.cache.objects.clone());
             let get = move || _ = arrival.get_or_init(|| stub.get(next, &*objects));
             // Without a thread, it is read once it is needed.
             let _ = thread::Builder::new().name("read-ahead".into()).spawn(get);
         }
-        let (arrival, _) = self.cache.arrival(self.stub.objects[place]);
+        let (arrival, _) = self.cache.arrival(&self.stub, place);
         arrival.get_or_init(|| self.stub.get(place, &*self.cache.objects)).clone()
     }
 }

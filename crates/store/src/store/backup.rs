@@ -100,6 +100,11 @@ impl Store {
         Backup::of_database(&path, Listing { id, source, cluster_version, progress, files })
     }
 
+    /// The [memory](StoreConfig::memory_bytes) that it was opened with. Whatever feeds it should keep in proportion.
+    pub fn memory_bytes(&self) -> usize {
+        self.factory.context.config.memory_bytes
+    }
+
     /// Replaces an empty state by the rows and the live values of `backup`, and keeps what an interrupted try with that
     /// backup has copied. `on_bytes` is told sizes that add up to the backup's.
     pub fn restore(

@@ -13,7 +13,7 @@ use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
 use super::{History, Serial, files, files_named, flip, open, put};
-use crate::files::objects::is_blob_file;
+use crate::files::objects::{OBJECT_BYTES, is_blob_file};
 use crate::{
     Donors, FetchPlan, ObjectId, Objects, Sink, StateReply, StateRequest, Store, StoreConfig,
     StoreError, StoredBackup, ValueRequest,
@@ -110,7 +110,8 @@ impl Fixture {
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let stored = StoredBackup::decode(&stored.encode(), "a test".as_ref())?;
         let (store, mut told_bytes) = (open(dirs[0].path()), 0);
-        let backup = stored.open(self.bucket.clone(), dirs[1].path(), &mut drop)?;
+        let backup =
+            stored.open((self.bucket.clone(), store.memory_bytes()), dirs[1].path(), &mut drop)?;
         store.restore(&backup, &mut |bytes| told_bytes += bytes as u64)?;
         self.bucket.take_traffic();
         assert_eq!(told_bytes, stored.listing().bytes());
@@ -272,13 +273,67 @@ fn a_list_that_leaves_values_out_gives_no_backup() {
     assert!(refusal.to_string().contains("has no value"), "{refusal}");
 }
 
+/// An object that counts as being in memory until it is dropped.
+struct Counted(Bytes, Arc<AtomicUsize>);
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.1.fetch_sub(self.0.len(), SeqCst);
+    }
+}
+
+impl Objects for (Arc<Bucket>, Arc<AtomicUsize>) {
+    fn get(&self, id: &ObjectId) -> Result<Bytes, String> {
+        let bytes = self.0.get(id)?;
+        self.1.fetch_add(bytes.len(), SeqCst);
+        Ok(Bytes::from_owner(Counted(bytes, self.1.clone())))
+    }
+}
+
+#[test]
+fn a_reader_with_little_memory_keeps_few_objects() {
+    let (it, dirs) = (Fixture::new(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let (stored, held) = (it.back_up(None), Arc::new(AtomicUsize::new(0)));
+    let objects = Arc::new((it.bucket.clone(), held.clone()));
+    let backup = stored.open((objects, 2 * OBJECT_BYTES), dirs[0].path(), &mut drop).unwrap();
+    let store = open(dirs[1].path());
+    store.restore(&backup, &mut drop).unwrap();
+    assert_eq!(it.model.assert_prefix(&store), it.model.log.len() as u64);
+    assert!((1..=3 * OBJECT_BYTES).contains(&held.load(SeqCst)), "{held:?} bytes are kept");
+}
+
+#[test]
+fn a_restore_names_the_blob_file_that_is_damaged_or_gone() {
+    let it = Fixture::new();
+    for (extension, is_gone) in
+        [("values", false), ("values", true), ("slots", false), ("slots", true)]
+    {
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let backup = Store::back_up(&it.store, FetchPlan::default(), None, dirs[0].path()).unwrap();
+        let bad = backup.path().join("000000").with_extension(extension);
+        if is_gone {
+            std::fs::remove_file(&bad).unwrap();
+        } else {
+            flip(&bad, 100);
+        }
+        let error = open(dirs[1].path()).restore(&backup, &mut drop).unwrap_err();
+        assert!(matches!(&error, StoreError::Damaged { path, .. } if *path == bad), "{error}");
+    }
+}
+
 #[test]
 fn any_object_that_is_damaged_short_missing_or_another_fails_a_restore_and_a_verification() {
     let it = Fixture::new();
     let stored = it.back_up(None);
     let verify = || {
         let work = tempfile::tempdir().unwrap();
-        stored.open(it.bucket.clone(), work.path(), &mut drop)?.verify(&mut drop)
+        stored.open((it.bucket.clone(), 16 << 20), work.path(), &mut drop)?.verify(&mut drop)
     };
     let sound = it.bucket.objects.lock().clone();
     for (number, id) in stored.objects().iter().enumerate() {

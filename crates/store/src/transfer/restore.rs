@@ -97,7 +97,10 @@ impl<'a> BackupDonor<'a> {
 
     /// A fetch goes on without a value that its donor lacks. A restore may do so only if the backup records that loss.
     fn values(&self, request: &ValueRequest) -> Result<ValueReply, StoreError> {
-        let damaged = |detail: String| StoreError::damaged(self.backup.path(), detail);
+        let fault = |ids: &_, detail: String| {
+            let found = self.values.find_fault(ids);
+            found.unwrap_or_else(|| StoreError::damaged(self.backup.path(), detail))
+        };
         let mut reply = self.values.answer(request, self.index(), self)?;
         match (request, &mut reply) {
             (ValueRequest::Values(wanted), ValueReply::Values(holdings)) => {
@@ -105,15 +108,19 @@ impl<'a> BackupDonor<'a> {
                     match holding {
                         Holding::Intact(_) => self.on_bytes.lock()(len as usize),
                         _ if self.values.is_recorded_as_missing(id) => *holding = Holding::Lost,
-                        _ => Err(damaged(format!(
-                            "a value of revision {} fails its checksum",
-                            id.index
-                        )))?,
+                        _ => Err(fault(
+                            &(id..=id),
+                            format!("a value of revision {} cannot be read", id.index),
+                        ))?,
                     }
                 }
             }
-            (_, ValueReply::Slots(Holding::Intact(_))) => {}
-            _ => Err(damaged("a list of its values fails its checksum".into()))?,
+            (ValueRequest::Slots { ids, .. }, reply)
+                if !matches!(reply, ValueReply::Slots(Holding::Intact(_))) =>
+            {
+                Err(fault(ids, "a list of its values cannot be read".into()))?;
+            }
+            _ => {}
         }
         Ok(reply)
     }

@@ -22,6 +22,7 @@ use crate::files::checksum::{CheckedFile, FileInfo, digest};
 use crate::files::deleter::FileDeleter;
 use crate::files::objects::{
     ObjectDisk, ObjectId, Objects, Sink, Stub, Upload, is_blob_file, object_count,
+    objects_in_memory,
 };
 use crate::parallel::{THREADS_MAX, fold_on_threads, in_order};
 use crate::varint::{numbers, put};
@@ -76,16 +77,21 @@ impl StoredBackup {
 
     /// Fetches its tables into a directory under `work`, apart from those that an earlier call has left. Its values
     /// stay where they are, and are read on demand. `on_bytes` is told the size of each table.
+    ///
+    /// It takes about as much memory as a store that has `memory_bytes`, and at least that of a few objects.
     pub fn open(
         &self,
-        objects: Arc<dyn Objects>,
+        (objects, memory_bytes): (Arc<dyn Objects>, usize),
         work: &Path,
         on_bytes: &mut (dyn FnMut(usize) + Send),
     ) -> Result<Backup, StoreError> {
         let (path, on_bytes) =
             (work.join(format!("backup-{:016x}", self.listing.id)), Mutex::new(on_bytes));
-        self.lay_out(&*objects, &path, &|_| true, &|bytes| on_bytes.lock()(bytes))?;
-        Ok(Backup::on(Some(ObjectDisk::reading(objects)), path, self.listing.clone()))
+        let objects_max = objects_in_memory(memory_bytes);
+        // An object is in memory more than once while it is decrypted.
+        let downloads = (objects_max / 3).min(DOWNLOADS_MAX);
+        self.lay_out((&*objects, downloads), &path, &|_| true, &|bytes| on_bytes.lock()(bytes))?;
+        Ok(Backup::on(Some(ObjectDisk::reading(objects, objects_max)), path, self.listing.clone()))
     }
 
     /// Makes `path` a directory with only its values.
@@ -94,13 +100,13 @@ impl StoredBackup {
         objects: &dyn Objects,
         path: &Path,
     ) -> Result<(), StoreError> {
-        self.lay_out(objects, path, &is_of_blobs, &drop)
+        self.lay_out((objects, 1), path, &is_of_blobs, &drop)
     }
 
     /// Gives `path` a stub of each blob file, and a checked copy of each other file that `is_wanted`.
     fn lay_out(
         &self,
-        objects: &dyn Objects,
+        (objects, downloads): (&dyn Objects, usize),
         path: &Path,
         is_wanted: &(dyn Fn(&str) -> bool + Sync),
         on_bytes: &(dyn Fn(usize) + Sync),
@@ -119,7 +125,7 @@ impl StoredBackup {
             Ok(())
         };
         let wanted = self.files().filter(|it| is_wanted(&it.0.name));
-        fold_on_threads(DOWNLOADS_MAX, wanted, || (), place).map(drop)
+        fold_on_threads(downloads, wanted, || (), place).map(drop)
     }
 
     fn files(&self) -> impl Iterator<Item = (&FileInfo, Stub)> {

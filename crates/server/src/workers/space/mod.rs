@@ -425,6 +425,11 @@ fn fullest(disks: impl Iterator<Item = Disk>, budget_of: impl Fn(Disk) -> Budget
     disks.min_by(|one, other| share(one).total_cmp(&share(other)))
 }
 
+/// The free space of the file system that holds `dir`. Some report no size at all, which does not make them full.
+pub(crate) fn free_bytes(dir: &Path) -> Option<u64> {
+    measure_disk(dir).map(|disk| disk.free_bytes)
+}
+
 /// Measures the file system that holds `dir`.
 fn measure_disk(dir: &Path) -> Option<Disk> {
     let disk = rustix::fs::statvfs(dir).ok().filter(|disk| disk.f_blocks > 0)?;

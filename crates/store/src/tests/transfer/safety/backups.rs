@@ -42,7 +42,9 @@ impl Run {
             };
             let stored = self.take_in_two_tries(donor, &|| *bucket.puts_left.lock() = None, &take);
             bucket.keep_only(&stored);
-            self.restore_and_replay(&stored.open(bucket.clone(), work.path(), &mut drop).unwrap());
+            self.restore_and_replay(
+                &stored.open((bucket.clone(), 1 << 20), work.path(), &mut drop).unwrap(),
+            );
             shelf.stored = Some(stored);
         }
         self.expire_checkpoints();
