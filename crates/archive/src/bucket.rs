@@ -100,6 +100,14 @@ impl Bucket {
         self.runtime().block_on(found.bytes()).map_err(|error| failed("read", name, &error))
     }
 
+    pub fn has(&self, name: &str) -> Result<bool, ArchiveError> {
+        match self.runtime().block_on(self.store.head(&name.into())) {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(failed("read", name, &error)),
+        }
+    }
+
     /// Some of the names in a folder. They are all, or in S3 the first 1,000.
     pub fn first_names(&self, folder: &str) -> Result<Vec<String>, ArchiveError> {
         let count = if self.directory.is_some() { usize::MAX } else { LISTED_MAX };

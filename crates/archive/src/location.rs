@@ -30,6 +30,9 @@ impl FromStr for Location {
         let Some((scheme, rest)) = scheme else {
             return if text.is_empty() {
                 Err("give a directory or a URL".into())
+            } else if text.to_ascii_lowercase().starts_with("s3//") {
+                // Each member would write to a folder of its own machine.
+                Err("write it with a colon, as s3://BUCKET/PREFIX".into())
             } else {
                 directory(text)
             };
@@ -109,6 +112,7 @@ mod tests {
             ("gs://ledger/a", "`gs` is not served"),
             ("https://s3.example.com/ledger", "AWS_ENDPOINT_URL"),
             ("s3:/ledger/a", "two slashes"),
+            ("s3//ledger/a", "a colon"),
             ("s3://", "s3://BUCKET/PREFIX"),
             ("s3://host:9000/ledger", "AWS_ENDPOINT_URL"),
             ("s3://key@ledger/a", "AWS_ACCESS_KEY_ID"),

@@ -41,6 +41,11 @@ impl Seal {
     /// Reads a file of `age-keygen`, if there is one. An error never quotes it.
     pub fn from_file(path: Option<&Path>) -> Result<Self, ArchiveError> {
         let Some(path) = path else { return Ok(Self(None)) };
+        if path.to_string_lossy().contains(KEY_PREFIX) {
+            let why =
+                "--archive-key-file has the key itself: save that in a file, and give its path";
+            return Err(ArchiveError::Refused(why.to_owned()));
+        }
         let mut bytes = Vec::new();
         let read = std::fs::File::open(path)
             .and_then(|it| it.take(KEY_FILE_BYTES_MAX).read_to_end(&mut bytes));

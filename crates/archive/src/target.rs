@@ -103,10 +103,17 @@ impl Archive {
         let mut mark = None;
         self.find_mark(&manifest.spans, stretch, millis, &mut mark)?;
         let bases = manifest.bases.iter().filter(|it| it.millis <= millis).map(|it| it.index);
+        let bases = bases.filter(|it| *it == stretch.first || !manifest.has_entry(*it));
         // Before the first right mark, the nearest may be one of a wrong clock.
         mark.take_if(|it| it.millis.saturating_add(CLOCK_ERROR_MILLIS) < stretch.first_millis);
         let known = bases.chain(mark.map(|it| Index(it.through)));
-        Ok(known.filter(|it| (stretch.first..=stretch.last).contains(it)).max().unwrap_or_default())
+        let known = known.filter(|it| (stretch.first..=stretch.last).contains(it));
+        known.max().ok_or_else(|| {
+            ArchiveError::Refused(format!(
+                "the archive does not cover {}: no leader with --archive had marked a write by then. Give a revision",
+                time_of(millis)
+            ))
+        })
     }
 
     /// Finds the mark whose time is nearest below `millis`.

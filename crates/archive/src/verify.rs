@@ -60,6 +60,25 @@ impl Archive {
         }
         Ok(())
     }
+
+    /// Checks that the first objects which a restore of the present needs are still there. It takes a few requests.
+    ///
+    /// A bucket is emptied, or a mount goes away and leaves its empty folder. The writer puts its next manifest there, and
+    /// goes on from that. Every request succeeds, and nothing can be restored.
+    pub(crate) fn check_beginning(&self) -> Result<(), ArchiveError> {
+        let Some(manifest) = self.newest(None)? else { return Ok(()) };
+        let Some(base) = manifest.bases.iter().rfind(|it| it.takes_runs()) else { return Ok(()) };
+        let run = self.walk(manifest.spans_after(base), base.index + 1..=Index(u64::MAX)).next();
+        let has =
+            |name: String| self.bucket.has(&name)?.then_some(()).ok_or(ArchiveError::Missing(name));
+        let checked = base.object.map_or(Ok(()), |id| has(format::base_object_name(id)));
+        match checked.and_then(|()| run.map_or(Ok(()), |it| has(format::span_name(&it?)))) {
+            Err(why @ ArchiveError::Missing(_)) => Err(ArchiveError::Refused(format!(
+                "{why}, so the present cannot be restored. Add a base with `tidemark backup`"
+            ))),
+            checked => checked,
+        }
+    }
 }
 
 fn check_run(manifest: &Manifest, span: &Span, entries: &[Entry]) -> Result<(), ArchiveError> {

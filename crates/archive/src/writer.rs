@@ -199,7 +199,13 @@ impl Jobs {
                 Event::BaseTaken(base)
             }
             Action::Sweep(manifest) => sweep::sweep(archive, &manifest).map(|()| Event::Swept)?,
-            Action::Forget(below) => sweep::forget(archive, below).map(|()| Event::Forgotten)?,
+            Action::Forget(below) => {
+                sweep::forget(archive, below)?;
+                if config.purpose == Purpose::Continuous {
+                    archive.check_beginning()?;
+                }
+                Event::Forgotten
+            }
             Action::CancelBase => unreachable!("it needs no thread"),
         })
     }

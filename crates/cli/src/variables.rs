@@ -6,26 +6,32 @@ use std::ffi::OsStr;
 use anyhow::ensure;
 use clap::error::ContextKind;
 use clap::{Arg, Command, Parser};
-use tidemark_server::config::{Config, check_if_path};
+use tidemark_server::config::{Config, check_if_path, without_secret};
 use tidemark_task::errln;
 
 /// Parses the command line and the variables, or says what is wrong and exits. An empty variable counts as unset.
 pub fn parse<Cli: Parser>() -> Cli {
-    let unset_if_empty =
-        |arg: Arg| if arg.get_env().is_some_and(is_empty) { arg.env(None) } else { arg };
-    let program = Cli::command()
-        .mut_subcommands(|command| command.mut_args(unset_if_empty).mut_args(check_if_path));
+    let program = Cli::command().mut_subcommands(adapt);
     let parsed = program.try_get_matches().and_then(|matches| Cli::from_arg_matches(&matches));
     parsed.unwrap_or_else(|error| {
         // The error names only a flag, which the operator may never have given.
         let value = error.get(ContextKind::InvalidValue).map(ToString::to_string);
+        let error = without_secret(error);
+        let shown =
+            error.get(ContextKind::InvalidValue).map(ToString::to_string).unwrap_or_default();
         if let Some(value) = value.filter(|value| !value.is_empty()) {
             for name in names().filter(|name| env::var(name).is_ok_and(|it| it == value)) {
-                errln!("tidemark: {name} is set to `{value}`");
+                errln!("tidemark: {name} is set to `{shown}`");
             }
         }
         error.exit()
     })
+}
+
+fn adapt(command: Command) -> Command {
+    let unset_if_empty =
+        |arg: Arg| if arg.get_env().is_some_and(is_empty) { arg.env(None) } else { arg };
+    command.mut_args(unset_if_empty).mut_args(check_if_path).mut_subcommands(adapt)
 }
 
 /// A warning that names the variables which no command reads, if there are any.

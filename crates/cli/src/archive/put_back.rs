@@ -13,7 +13,7 @@ use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::request_op::Request;
 use tidemark_etcd::pb::response_op::Response;
 use tidemark_etcd::pb::{self, KeyValue};
-use tidemark_etcd::{Client, method};
+use tidemark_etcd::{CallError, Client, Code, method};
 use tidemark_task::outln;
 
 use super::line;
@@ -34,6 +34,7 @@ enum Outcome {
     WasThere,
     Differs,
     HadLease,
+    Refused,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -53,7 +54,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     if let leased @ 1.. = count(Outcome::HadLease) {
         outln!("{leased} keys had leases, and are left out. Their holders must put them again.");
     }
-    let differing = count(Outcome::Differs);
+    let (differing, refused) = (count(Outcome::Differs), count(Outcome::Refused));
+    ensure!(
+        refused == 0,
+        "of the keys above, {refused} were refused, and {differing} have other values now, which they keep. Settle each by hand"
+    );
     ensure!(
         differing == 0,
         "the {differing} keys above have other values now, which they keep. Settle each by hand"
@@ -123,8 +128,16 @@ async fn put(
     let failed = || {
         format!("cannot put back \"{}\". It is safe to run this command again", key.escape_ascii())
     };
-    let mut answer: pb::TxnResponse =
-        call(&cluster, method::TXN, &txn).await.with_context(failed)?;
+    let mut answer: pb::TxnResponse = match call(&cluster, method::TXN, &txn).await {
+        // A value that only just fitted into a put leaves no room for the comparison.
+        Err(CallError::Status(it))
+            if it.code == Code::InvalidArgument && it.message.contains("too large") =>
+        {
+            outln!("- {} is refused: {}", key.escape_ascii(), it.message);
+            return Ok(Outcome::Refused);
+        }
+        answer => answer.with_context(failed)?,
+    };
     Ok(match answer.responses.pop().and_then(|it| it.response) {
         _ if answer.succeeded => Outcome::Created,
         Some(Response::ResponseRange(now))

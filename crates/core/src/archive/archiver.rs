@@ -424,6 +424,8 @@ impl Archiver {
 
     fn next_forget(&mut self, standing: &Standing) -> Option<Action> {
         let below = self.view.as_ref()?.manifest.number.saturating_sub(MANIFESTS_KEPT);
+        // An archive that has been emptied counts from 1 again.
+        self.forgotten_below = self.forgotten_below.min(below);
         let is_due = below >= self.forgotten_below + MANIFESTS_KEPT && !self.is_forgetting;
         let is_basing = matches!(self.base, BaseWork::Running { .. });
         (is_due && (is_basing || self.keeps_house(standing))).then(|| {

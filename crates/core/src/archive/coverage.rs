@@ -46,20 +46,37 @@ impl Manifest {
         self.bases.iter().rfind(|it| (it.index..=self.reach_of(it)).contains(&target))
     }
 
+    /// Whether a run has this entry. The leader's marks then date it, and the clock of a base's taker must not.
+    ///
+    /// The machine that takes the backups is ten minutes slow. A restore to just before a mistaken delete would get
+    /// the base that was taken just after.
+    pub fn has_entry(&self, index: Index) -> bool {
+        self.spans.iter().any(|it| (it.first..=it.last.index).contains(&index))
+    }
+
+    /// The archive's last time. It is a leader's, unless the runs have ended before the last two bases.
+    pub(super) fn last_time(&self) -> Option<u64> {
+        let has_runs = self.bases.iter().nth_back(1).is_none_or(|it| self.next > Some(it.index));
+        let marked = self.spans.iter().rev().find_map(|it| it.times).filter(|_| has_runs);
+        marked.map(|it| it.last).or_else(|| Some(self.stretches().last()?.last_millis))
+    }
+
     /// All that can be restored, in order.
     pub fn stretches(&self) -> Vec<Stretch> {
         let mut stretches: Vec<Stretch> = Vec::new();
         for base in &self.bases {
             let marked = self.spans_after(base).iter().rev().find_map(|it| it.times);
-            let last_millis = marked.map_or(base.millis, |it| it.last.max(base.millis));
+            let marked = marked.map(|it| it.last);
             let (first, last) = (base.index.max(Index(1)), self.reach_of(base));
             match stretches.last_mut() {
                 Some(before) if first <= before.last + 1 => {
                     before.last = before.last.max(last);
-                    before.last_millis = before.last_millis.max(last_millis);
+                    let taken = Some(base.millis).filter(|_| !self.has_entry(base.index));
+                    before.last_millis = before.last_millis.max(marked.max(taken).unwrap_or(0));
                 }
                 _ if last < first => {}
                 _ => {
+                    let last_millis = marked.unwrap_or(0).max(base.millis);
                     stretches.push(Stretch { first, last, first_millis: base.millis, last_millis });
                 }
             }

@@ -265,7 +265,10 @@ impl Manifest {
 
     /// Gives up whatever no restore to the time `cutoff`, or to a later one, needs. The last base always stays.
     pub fn prune(&mut self, cutoff: u64) {
-        let old = self.bases.iter().take_while(|it| it.millis <= cutoff).last();
+        // A base that a wrong clock has dated far ahead would keep all later ones for ever.
+        let present = self.last_time().unwrap_or(0).max(cutoff);
+        let dated = self.bases.iter().filter(|it| it.millis <= present);
+        let old = dated.take_while(|it| it.millis <= cutoff).last();
         let Some(&old) = old else { return };
         // A backup that takes no runs cannot stand in for the base before it.
         let oldest_kept =

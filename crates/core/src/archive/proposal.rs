@@ -175,12 +175,15 @@ impl Archiver {
     }
 
     fn is_last_base_behind(&self, manifest: &Manifest, now: Now, intervals: u64) -> bool {
-        let Some(last) = manifest.bases.iter().rfind(|it| it.takes_runs()) else { return false };
+        let mut bases = manifest.bases.iter().filter(|it| it.takes_runs());
+        let Some(last) = bases.clone().next_back() else { return false };
         let interval =
             self.settings.keep_millis.map_or(DAY_MILLIS, |keep| DAY_MILLIS.min(keep / 2));
+        // A base that a wrong clock has dated far ahead would never grow old.
+        let taken_at = bases.rfind(|it| it.millis <= now.unix + DAY_MILLIS).unwrap_or(last).millis;
         manifest.next.is_some_and(|next| next > last.index + 1)
             && (manifest.bytes_since_base / intervals >= last.bytes.max(RUN_BYTES_PER_BASE_MIN)
-                || now.unix.saturating_sub(last.millis) / intervals >= interval)
+                || now.unix.saturating_sub(taken_at) / intervals >= interval)
     }
 
     pub(super) fn is_pruning_due(&self, manifest: &Manifest, now: Now) -> bool {
@@ -196,8 +199,8 @@ impl Archiver {
             return;
         }
         next.pruned_at = now.unix;
-        if let (Some(keep), Some(last)) = (self.settings.keep_millis, next.stretches().last()) {
-            next.prune(now.unix.min(last.last_millis).saturating_sub(keep));
+        if let (Some(keep), Some(last)) = (self.settings.keep_millis, next.last_time()) {
+            next.prune(now.unix.min(last).saturating_sub(keep));
         }
     }
 }

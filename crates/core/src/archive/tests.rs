@@ -149,3 +149,22 @@ fn a_backup_that_takes_no_runs_does_not_replace_the_base_before_it() {
     manifest.prune(u64::MAX);
     assert_eq!((manifest.bases.len(), manifest.stretches()[0].last), (1, Index(60)));
 }
+
+#[test]
+fn a_base_from_a_fast_clock_neither_dates_the_archive_nor_ends_the_pruning() {
+    let (mut manifest, _) = manifest_of(&history(&mut Rng::with_seed(1), 60)[..60]);
+    let fast = Base { millis: 1 << 40, ..base(20, Some(1)) };
+    manifest.add_base(base(5, Some(1)));
+    manifest.add_base(fast);
+    assert!(manifest.last_time() <= Some(60) && manifest.stretches()[0].last_millis <= 60);
+    manifest.add_base(base(30, Some(1)));
+    manifest.prune(29);
+    assert_eq!(manifest.bases.len(), 3);
+    manifest.prune(30);
+    assert_eq!(manifest.pruned_through, Index(30));
+
+    // Once the runs have ended, the backups tell the time.
+    manifest.add_base(base(70, None));
+    manifest.add_base(base(80, None));
+    assert_eq!(manifest.last_time(), Some(80));
+}

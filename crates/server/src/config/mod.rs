@@ -22,7 +22,7 @@ use bytesize::{ByteSize, GIB, MIB};
 pub(crate) use exposure::Port;
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
-pub use settings::{Settings, archive_keep, check_if_path};
+pub use settings::{Settings, archive_keep, check_if_path, without_secret};
 use tidemark_archive::Location;
 use tidemark_log::{Disk, RealDisk};
 pub use url::Url;

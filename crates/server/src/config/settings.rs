@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::builder::{BoolishValueParser, PathBufValueParser, TypedValueParser, ValueParser};
+use clap::error::{ContextKind, ContextValue};
 use clap::{Arg, Args, Command, FromArgMatches};
 use tidemark_archive::Location;
 
@@ -190,6 +191,15 @@ pub fn check_if_path(arg: Arg) -> Arg {
     arg.value_parser(PathBufValueParser::new().try_map(tidemark_log::disk::typed_path))
 }
 
+/// An error quotes the value that it refuses, and goes to a log. That may be a URL with a password, or a key.
+pub fn without_secret(mut error: clap::Error) -> clap::Error {
+    let value = error.get(ContextKind::InvalidValue).map(ToString::to_string).unwrap_or_default();
+    if (value.contains(":/") && value.contains(['@', '?'])) || value.contains("SECRET-KEY-") {
+        error.insert(ContextKind::InvalidValue, ContextValue::String("(not shown)".to_owned()));
+    }
+    error
+}
+
 fn rate(text: &str) -> Result<ByteSize, String> {
     text.trim_end_matches("/s").parse()
 }
@@ -246,7 +256,7 @@ impl Settings {
             .try_get_matches_from(flags)
             .and_then(|matches| Self::from_arg_matches(&matches))
             .map_err(|error| {
-                let text = error.to_string();
+                let text = without_secret(error).to_string();
                 text.lines().next().unwrap_or_default().trim_start_matches("error: ").to_owned()
             })
     }
