@@ -118,11 +118,12 @@ impl<C> SharedReads<C> {
         }
     }
 
-    /// Whether a call is a small read of the present keys.
+    /// Whether a call is a small read of single keys as they are now. A scan would mostly miss the cache, and be begun twice.
     pub fn takes(call: &NewCall<C>) -> bool {
         let Operation::Kv(request) = &call.operation else { return false };
         request.is_read_only()
             && !matches!(request.body(), Request::Command(_))
+            && !request.is_wide()
             && request.highest_revision() == 0
             && request.encoded_len() <= REQUEST_BYTES_MAX
             && !call.allowance.costly
