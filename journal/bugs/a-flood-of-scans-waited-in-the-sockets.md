@@ -17,7 +17,7 @@ The backlog lay in the sockets, where the limit on reads cannot see it.
 | A scan counts as 160 more rows | 994, 843, 887 | 34, 7, 16 | 62, 76, 87 |
 | Scans go to the core, as they used to | 996, 1,003, 1,003 | 16, 13, 16 | 0, 0, 0 |
 
-The last variant has the fewest timeouts, but gives up the decision for scans. It is the better choice if they never show a gain there.
+The last variant has the fewest timeouts, but gives up the decision for scans. They then showed a loss there, so it has replaced this fix and its test.
 
 **Test.** `a_thread_that_seldom_gets_a_turn_sheds_a_flood_of_scans`.
 

@@ -46,6 +46,26 @@ The finished build then ran in turn with `338e9e33`, on 14 cores whose neighbour
 | 40,000/s | 2.5 / 7.9, 2.1 / 7.0 | 2.2 / 7.9, 2.3 / 6.9 |
 | 20,000/s with 4.5 reads and half a scan each; the sender was late | 5.2 / 13, 6.8 / 18 | 6.1 / 24, 7.3 / 48 |
 
+### On a quiet machine
+
+`ee425607` and `bf426bf7` differ in nothing else that matters. They ran in turn for 4 s, at 40,000 writes/s on fast disks, with under 1 s stolen. A cell has the writes' p50 / p99 of three runs.
+
+| Load at all five nodes | Through the driver | On the client threads |
+|---|---|---|
+| `harbor` | 2.0 / 3.1, 2.0 / 2.8, 2.0 / 3.3 | 2.1 / 3.2, 2.3 / 3.5, 2.1 / 3.2 |
+| 200,000 reads/s | 5.4 / 12.2, 5.1 / 11.5, 4.9 / 11.2, and 400 µs of CPU | 4.9 / 10.3, 5.3 / 11.5, 5.2 / 10.9, and 434 µs |
+| 180,000 reads and 20,000 scans a second | 15 / 76, 12 / 99, 14 / 104 | **13 / 137, 17 / 138, 18 / 229** |
+
+So five nodes on one machine gain nothing, and scans lose. **Scans now go to the workers again.** That build was then compared in runs of 3 s, from which up to 9 s were stolen.
+
+| Load | Through the driver | Single keys on the client threads |
+|---|---|---|
+| The scans above | 22 / 262, 13 / 145, 15 / 115 | 17 / 189, 13 / 201, 13 / 136 |
+| 100,000 reads/s, and all clients at the leader | 7.2 / 15.8, 7.1 / 17.7, 5.5 / 12.3 | 4.7 / 15.8, 4.4 / 9.7, 4.0 / 8.0 |
+| 200,000 reads/s there, through the stream | 13 / 53, 12 / 32, 11 / 19, and **17 to 31% of the reads refused** | 3.2 / 35, 3.6 / 8.3, 3.5 / 7.9, and none refused |
+
+The design stays for the last two rows. It raises what one node can serve, which is what separate machines would need.
+
 ## Wrong guesses
 
 - **That a turn of a fixed length would do.** A thread first served about 40 reads between two passes over its sockets. With too little CPU, it then spent its time on receiving, and answered none of 30,000 reads/s within their 2 s.

@@ -26,11 +26,8 @@ const READ_COST_MAX: Cost = Cost { rows: 256, bytes: 256 << 10 };
 const CALL_COST: Cost = Cost::of_rows(16);
 /// The thread goes back to its sockets after this much, which is about 40 reads of one key.
 const TURN_COST: Cost = Cost { rows: 768, bytes: 256 << 10 };
-/// A turn is longer by this much for each read of a few keys that has arrived since the last. Otherwise a thread that lacks time
-/// would spend nearly all of it on receiving reads, and answer each only after its client had given up.
-///
-/// A scan adds nothing, since it takes far longer than its refusal. If every scan that is received were served, a flood would
-/// wait in the sockets, where no limit sees it, and the writes of those connections would wait behind it.
+/// A turn is longer by this much for each read that has arrived since the last. Otherwise a thread that lacks time would
+/// spend nearly all of it on receiving reads, and answer each only after its client had given up.
 const ARRIVAL_COST: Cost = Cost { rows: 40, bytes: 4 << 10 };
 /// A connection has so many reads served in a row, whose replies then share a write to its socket.
 const READS_IN_A_ROW_MAX: usize = 16;
@@ -141,9 +138,7 @@ impl<C> SharedReads<C> {
         self.limit.note_arrival();
         self.limit.note_start(1);
         self.open += 1;
-        if !request.is_wide() {
-            self.credit = self.credit + ARRIVAL_COST;
-        }
+        self.credit = self.credit + ARRIVAL_COST;
         let idle = || Connection { open: 0, passed: VecDeque::new() };
         self.connections.entry(connection).or_insert_with(idle).open += 1;
         let waiting = &mut self.waiting[usize::from(may_be_stale(&request))];

@@ -56,10 +56,10 @@ impl Thread {
 }
 
 #[test]
-fn only_small_reads_of_the_present_are_taken() {
+fn only_small_reads_of_present_single_keys_are_taken() {
     let takes = |range| SharedReads::takes(&call(0, Operation::of(Request::Range(range))));
     let key = RangeRequest { key: "a".into(), ..RangeRequest::default() };
-    assert!(takes(key.clone()) && takes(RangeRequest { range_end: "z".into(), ..key.clone() }));
+    assert!(takes(key.clone()) && !takes(RangeRequest { range_end: "z".into(), ..key.clone() }));
     assert!(!takes(RangeRequest { revision: 1, ..key.clone() }));
     assert!(!takes(RangeRequest { key: vec![1; REQUEST_BYTES_MAX].into(), ..key }));
     assert!(!SharedReads::takes(&call(0, write(0).operation)));
@@ -149,23 +149,4 @@ fn a_flood_is_shed_with_a_short_queue_and_a_quiet_connection_is_still_served() {
     }
     assert!(thread.reads.open < 500, "{}", thread.reads.open);
     assert!(quiet_served > 2400, "{quiet_served}");
-}
-
-#[test]
-fn a_thread_that_seldom_gets_a_turn_sheds_a_flood_of_scans() {
-    let (mut thread, mut refused) = (Thread::new(), 0);
-    thread.store = MemoryState::default();
-    let range = RangeRequest { key: "a".into(), range_end: "z".into(), ..RangeRequest::default() };
-    let (scan, mut sent) = (Operation::of(Request::Range(range)), None);
-    for _ in 0..300 {
-        thread.now += Duration::from_millis(10);
-        let calls = (0..500).map(|number| call(number % 25, scan.clone()));
-        refused += calls.filter_map(|it| thread.reads.receive(it, thread.now)).count();
-        if let Some(barrier) = sent {
-            thread.finish(barrier, Ok(pass(0)));
-        }
-        sent = thread.barrier();
-        thread.turn();
-    }
-    assert!(refused > 100_000 && thread.reads.open < 5000, "{refused}, {}", thread.reads.open);
 }
