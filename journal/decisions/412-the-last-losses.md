@@ -19,6 +19,8 @@ A random seed then showed a write done twice. The leader took its dropped entry 
 **Cost.** A write is lost that used to survive, if every follower loses power between answering its client and the leader's hearing of that. It is reported, and within relaxed mode's bound.
 The simulator's check required that every holder of a lost entry had lost power. It now excuses the author, if that never learned of the commit.
 
+That rule first held up a follower that had only a damaged log, and still had its clock. [A second reader](../runs/attack-on-groups.md) found that, and it now applies only after a reboot.
+
 **What is left** is the first row's twin: the restored leader is restarted, or a voter's disk is gone. Keeping the entry breaks one promise there, and dropping it another.
 
 ## The short fork

@@ -201,7 +201,7 @@ impl Replica {
         }
     }
 
-    /// A relaxed node in doubt goes on with the leader from before its loss only beside a follower that has lost nothing.
+    /// A relaxed node that has rebooted in doubt goes on with the leader from before its loss only beside a follower that has lost nothing.
     ///
     /// A sells a slot as entry 10, and a power cut takes that from B and C. A is restored with its memory just as they
     /// boot, and no clock is left that could expose it. If they followed A, it would give index 10 to another sale. Now
@@ -221,6 +221,7 @@ impl Replica {
         let mut followers = cx.membership().voters().filter(|it| it.disk != from);
         cx.is_voter()
             && cx.identity.doubt.ack_mark().is_some()
+            && !cx.identity.doubt.is_confirmed()
             && Some(leaders_term) <= self.relaxed_start_term
             && !followers.any(|it| cx.status_of(it).is_some_and(|it| it.ack_mark.is_none()))
     }

@@ -16,6 +16,7 @@ use super::scenario::{A_WHILE, Scenario, heals, is_append};
 use crate::agenda::{SECOND, TICK};
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
+use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
 use crate::machine::name_of;
 use crate::plan::Plan;
@@ -667,5 +668,18 @@ fn a_member_that_was_away_during_an_adoption_returns_without_a_restart_or_an_ele
         world.switch_off(&[holder])?;
         world.run_for(2 * A_WHILE)?;
         world.await_service(adopted)
+    });
+}
+
+/// It has not rebooted, so its clock would still expose a restored leader.
+#[test]
+fn a_relaxed_follower_with_a_damaged_log_follows_although_the_other_is_away() {
+    heals(&Plan::plain(Relaxed, 3), |world| {
+        let [leader, damaged, away] = world.come_to_rest::<3>()?;
+        world.switch_off(&[away])?;
+        world.write(leader, 3)?;
+        let fault = DiskFault::Tail(Damage::Deleted, 1);
+        world.restart(&[damaged], Stop::Kill, &[fault])?;
+        world.write(leader, 3).map(drop)
     });
 }
