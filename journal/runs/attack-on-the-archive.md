@@ -25,7 +25,7 @@ The cases that were kept are in `testing/outside/cases/archives.py`. Each scenar
 
 ## Read in the code, and not tried
 
-- After a first base, a time without marks gives that base, however much it lacks.
+- After a first base, a time without marks gave that base, however much it lacked. It is now refused.
 - Pruning needs a new manifest, so a lower `archive-keep` does not free a store that is quite full.
 - If an archive is emptied during a base, that member takes no other until it restarts. Any other member does.
 - Amazon's S3, TLS to a store, high rates and large states were not tried. Nor were a member whose own clock is wrong, or swapped and damaged runs, which the Rust tests have.

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use chrono::DateTime;
 use tidemark_core::archive::{Base, Manifest, Span, Stretch};
-use tidemark_kv::MarkTime;
+use tidemark_kv::{Effects, MarkTime};
 use tidemark_log::Index;
 
 use crate::archive::Archive;
@@ -108,12 +108,44 @@ impl Archive {
         mark.take_if(|it| it.millis.saturating_add(CLOCK_ERROR_MILLIS) < stretch.first_millis);
         let known = bases.chain(mark.map(|it| Index(it.through)));
         let known = known.filter(|it| (stretch.first..=stretch.last).contains(it));
-        known.max().ok_or_else(|| {
+        let is_dated = |known| self.is_followed_by_marks(&manifest.spans, known, stretch.last);
+        let dated = known.max().map(|it| is_dated(it).map(|is| is.then_some(it))).transpose()?;
+        dated.flatten().ok_or_else(|| {
             ArchiveError::Refused(format!(
                 "the archive does not cover {}: no leader with --archive had marked a write by then. Give a revision",
                 time_of(millis)
             ))
         })
+    }
+
+    /// Whether each leader that wrote between `known` and the next mark has recorded times.
+    ///
+    /// One without `--archive` leads for an hour. A time within that hour would give the ledger from before it.
+    fn is_followed_by_marks(
+        &self,
+        spans: &[Span],
+        known: Index,
+        last: Index,
+    ) -> Result<bool, ArchiveError> {
+        let (mut marked_term, mut unmarked_term) = (None, None);
+        for run in self.walk(spans, known + 1..=last) {
+            for entry in self.run(&run?)?.iter().filter(|it| it.index > known) {
+                if unmarked_term.is_some_and(|it| it != entry.term) {
+                    return Ok(false);
+                }
+                if let Some(mark) = MarkTime::of(entry) {
+                    if mark.through > known.0 {
+                        return Ok(true);
+                    }
+                    (marked_term, unmarked_term) = (Some(entry.term), None);
+                } else if marked_term != Some(entry.term)
+                    && Effects::of(entry).on_keys().next().is_some()
+                {
+                    unmarked_term = Some(entry.term);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Finds the mark whose time is nearest below `millis`.

@@ -48,13 +48,22 @@ impl Ledger for Listed {
 
 /// Archives a put and a mark for each of these times.
 fn archive(times: &[u64], seal: &Seal) -> (TempDir, Archive) {
-    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::upgraded());
+    archive_of(marked_puts(times), seal)
+}
+
+fn marked_puts(times: &[u64]) -> Vec<Entry> {
+    let mut model = Serial::upgraded();
     for &millis in times {
         model.run(&put("passport", "X1234567")).unwrap();
         let through = model.next_index().0 - 1;
         model.run(&Request::Command(Command::MarkTime(MarkTime { millis, through }))).unwrap();
     }
-    let (location, last) = (Location::Directory(dir.path().to_owned()), model.log.len() as u64);
+    model.log
+}
+
+fn archive_of(log: Vec<Entry>, seal: &Seal) -> (TempDir, Archive) {
+    let dir = tempfile::tempdir().unwrap();
+    let (location, last) = (Location::Directory(dir.path().to_owned()), log.len() as u64);
     let config = WriterConfig {
         location: location.clone(),
         seal: seal.clone(),
@@ -64,7 +73,7 @@ fn archive(times: &[u64], seal: &Seal) -> (TempDir, Archive) {
         run_bytes_max: 1,
         store: StoreConfig::small(),
     };
-    Writer::open(config).unwrap().run(Arc::new(Listed(model.log)), |archiver, now| {
+    Writer::open(config).unwrap().run(Arc::new(Listed(log)), |archiver, now| {
         assert_eq!(archiver.failures().next(), None);
         (archiver.report(now).archived_index == last).then_some(())
     });
@@ -96,6 +105,22 @@ fn a_time_finds_its_revision_although_one_leader_lived_in_1970_and_one_in_2100()
     }
     for outside in [5, start - 1, start + 20_000] {
         assert!(index_at(outside).unwrap_err().to_string().contains("does not cover"));
+    }
+}
+
+#[test]
+fn a_time_is_refused_while_a_leader_wrote_and_recorded_none() {
+    let start = unix_millis() + 3_600_000;
+    // The second put's term has no mark, unless it is also the term of the first mark.
+    for (terms, expected) in [([1, 1, 2, 3], None), ([1, 1, 1, 3], Some(1))] {
+        let mut log = marked_puts(&[start, start + 60_000]);
+        for (entry, term) in log.iter_mut().zip(terms) {
+            entry.term = tidemark_log::Term(term);
+        }
+        let (_dir, archive) = archive_of(log, &Seal::default());
+        let manifest = archive.manifest().unwrap();
+        let index_at = |it| archive.target(&manifest, Some(Until::Time(it))).map(|it| it.index.0);
+        assert_eq!((index_at(start + 30_000).ok(), index_at(start + 60_000)), (expected, Ok(3)));
     }
 }
 

@@ -491,7 +491,7 @@ impl History {
     }
 
     /// Relaxed mode may lose an entry only if it was durable on no majority, and every voter
-    /// that held it has since lost power or been damaged. Its author is excused if it never learned of its commit.
+    /// that held it has since lost power or been damaged. Its author is excused if the others committed it, and it never learned of that.
     fn lose_after(&mut self, fork: Position, successor: Position) -> Checked {
         let lost = self.committed.split_off(fork.index.0 as usize + 1);
         let (first, last) = (&self.records[&lost[0]], lost[lost.len() - 1]);
@@ -517,8 +517,11 @@ impl History {
             let machine = number_of(&voter.name);
             let may_have_lost =
                 self.lost_entries_at.get(&machine).is_some_and(|at| *at >= first.created_at);
-            let is_excused =
-                first.author == Some(machine) && self.known_commits.get(&machine) < Some(&lost[0]);
+            let others: Vec<_> =
+                first.written.iter().copied().filter(|it| *it != voter.disk).collect();
+            let is_excused = first.author == Some(machine)
+                && self.known_commits.get(&machine) < Some(&lost[0])
+                && is_majority(membership, &others);
             let kept = first.written.contains(&voter.disk) && !may_have_lost && !is_excused;
             require!(!kept, Durability, "{what}, though n{machine} never lost the first");
         }
