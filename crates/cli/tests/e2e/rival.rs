@@ -44,9 +44,13 @@ async fn a_local_backup_of_a_node_that_has_met_another_history_reports_every_rev
     let witness = witness.await;
     let witness = &old.nodes[witness];
     let backup = old.dir.path().join("backup");
-    tidemark(&format!("backup --local --endpoints {} {}", witness.client, backup.display()))
-        .await
-        .unwrap();
+    // An old copy shows that status just before it restarts under a new id.
+    eventually("a backup", async || {
+        _ = fs::remove_dir_all(&backup);
+        tidemark(&format!("backup --local --endpoints {} {}", witness.client, backup.display()))
+            .await
+    })
+    .await;
     old.nodes.iter_mut().for_each(Node::kill);
 
     let mut new = Cluster::plan(1, "127.0.0.1", "");

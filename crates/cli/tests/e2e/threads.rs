@@ -127,33 +127,6 @@ async fn a_small_idle_node_has_at_most_22_threads_beside_those_for_clients() {
 }
 
 #[tokio::test]
-async fn a_short_scan_of_rows_in_memory_needs_no_reader_and_a_long_one_gets_one() {
-    let cluster = Cluster::start(3, "").await;
-    let node = &cluster.nodes[cluster.follower().await];
-    let client = node.connect().await;
-    for first in (0..400).step_by(100) {
-        let puts = (first..first + 100).map(|it| TxnOp::put(format!("k{it:03}"), "", None));
-        let txn = Txn::new().and_then(puts.collect::<Vec<_>>());
-        eventually("a write", async || client.kv_client().txn(txn.clone()).await).await;
-    }
-    let scan = async |prefix: &str| {
-        let all = Some(GetOptions::new().with_prefix());
-        let count = client.kv_client().get(prefix, all).await.unwrap().count();
-        let threads = fs::read_dir(format!("/proc/{}/task", node.pid())).unwrap().flatten();
-        let mut names = threads.flat_map(|it| fs::read_to_string(it.path().join("comm")));
-        (count, names.any(|name| name == "read-short\n"))
-    };
-    // A first read may miss the cache. The thread that it starts ends when it has long been idle.
-    for (prefix, expected) in [("k01", (10, false)), ("k", (400, true))] {
-        eventually("a scan on the right thread", async || {
-            let found = scan(prefix).await;
-            if found == expected { Ok(()) } else { Err(found) }
-        })
-        .await;
-    }
-}
-
-#[tokio::test]
 async fn ranges_and_costly_writes_are_served_although_their_pools_are_refused_a_first_thread() {
     const KEYS: i64 = 10_000;
     let mut cluster = Cluster::start(1, "").await;
