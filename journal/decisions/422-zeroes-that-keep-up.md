@@ -28,5 +28,7 @@ Each cell is one run of 3 s, and the sender was late in three of the four.
 
 An earlier pair of 5 s at 220 MB/s, on a busier machine, took 8.4 / 33 and 8.6 / 45.
 
-**More segments are filled, but no gain in latency is shown.** At these low rates the scenario uses segments of a few MiB, in which a lap hardly ends, so the pause is probably what gained here.
+On a quiet machine, with this and the cheaper appends, 100,000 writes/s later went from 10.5 / 39, 9.7 / 20 and 10.2 / 18 to 6.0 / 11, 6.9 / 14 and 6.3 / 12. Up to 5 s were stolen from the former, and 3.5 s from the latter.
+
+**The runs in the table fill more segments, but show no gain in latency.** At these low rates the scenario uses segments of a few MiB, in which a lap hardly ends, so the pause is probably what gained here.
 Larger pieces are shown only by the policy's model of a disk. Network volumes, capped disks and one shared disk were not timed.

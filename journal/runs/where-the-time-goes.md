@@ -48,3 +48,57 @@ At 100,000/s the writes queue before the leader's window, and its driver takes 7
 
 **What follows.** At 2 TB the machines are busy, so give them less to do: cheaper lookups and fewer threads. At high rates they wait for the leader, so order batches and size the window by time.
 Offered 130,000 and 160,000 writes/s, the cluster served 122,000 and 113,000.
+
+## After them, at `d4bc2b03`
+
+| | 2 TB, 40,000/s | Empty, 100,000/s |
+|---|---|---|
+| **A write** | **19.6 / 50** | 8.3 / 19 |
+| The limit | 1.1 / 1.8 | 1.2 / 3.5 |
+| Stolen by the host, s | 0.7 | 0.5 |
+| *Stages of a write through a follower* | | |
+| Until forwarded | 0.3 / 4.6 | 0.1 / 1.5 |
+| To the leader and back | 2.6 / 11 | 1.6 / 6.4 |
+| The leader's queue, and reading rows | 5.4 / 21 | 1.1 / 5.8 |
+| Until written | 1.4 / 9.1 | 0.7 / 3.0 |
+| Two fsyncs | 1.8 / 8.4 | 1.4 / 3.5 |
+| The others' acknowledgements | 0.9 / 8.1 | 0.5 / 3.2 |
+| Outside these stages, at the median | 5.0 | 2.0 |
+| *From the ordering, until the third node; the last* | | |
+| Has received it | 1.5 / 5.8; 3.0 / 15 | 1.1 / 4.7; 1.8 / 6.1 |
+| Has written it | 3.0 / 10; 6.0 / 28 | 1.8 / 5.7; 2.8 / 8.0 |
+| Has synced it | 4.9 / 17; 9.2 / 37 | 3.2 / 7.8; 4.6 / 11 |
+| Knows of its commit | 6.8 / 21; 8.8 / 26 | 4.1 / 9.2; 4.8 / 11 |
+| The node that most often synced last | 29% | 32% |
+| *Mean threads that run, wait for a core, wait for the disk* | | |
+| The leader | 7.3, 18.2, 3.8 | 5.0, 2.9, 1.2 |
+| A follower | 2.3, 4.3, 2.0 | 3.0, 1.6, 1.1 |
+| *% of the running time: sending, files, waking, computing* | | |
+| The leader | 3, 14, 11, 73 | 12, 5, 12, 71 |
+| A follower | 8, 18, 10, 64 | 15, 9, 11, 65 |
+| Cores of the nodes; of the load and the emulated disks | 17; 10 | 18; 8 |
+
+The leader still has an idle thread that counts as waiting for the disk, which is taken out here too. The last node is again no particular one.
+
+### In turn with `5eeee02e` and PostgreSQL
+
+Runs of 4 s on an empty store, without tracing. A star marks 3 to 15 s stolen. The others had at most 1.3 s.
+
+| Load | `5eeee02e` | `d4bc2b03` | PostgreSQL |
+|---|---|---|---|
+| 40,000/s | 2.7 / 6.2*, 2.0 / 3.0, 2.0 / 3.0 | **2.3 / 3.5, 2.2 / 3.5, 2.2 / 4.5** | 5.0 / 21*, 4.0 / 8.0, 4.1 / 8.1 |
+| 100,000/s | 24 / 54*, 7.8 / 13, 8.3 / 30 | 6.3 / 19, 6.5 / 12, 6.3 / 13 | 71,000, 94,000 and 97,000/s served |
+| Threefold bursts | 6.0 / 47*, 2.8 / 13, 2.8 / 12 | 2.8 / 16, 2.8 / 10, 2.8 / 13 | |
+| A surge of 2 s | 42 / 150*, 7.5 / 16, 7.8 / 16 | 6.4 / 19, 7.1 / 25, 6.9 / 18 | |
+| CPU a write at 40,000 and 100,000/s, µs | 376 and 165 | 369 and 170 | 230 and 140 |
+
+**The main job on an empty store has become 0.2 ms slower at the median, and 0.5 ms at p99.** It was unchanged until the reads left the driver, so that is the suspect ([decision 430](../decisions/430-reads-leave-the-driver.md)).
+
+**A lone node at 2 TB no longer refuses writes, but has become slower since the collector's change.** At `cdb79592` its second minute took 3.3 / 8.3, and now 8.6 / 24, with 1 and 6 s stolen.
+Its compaction rose from 1.0 to 2.9 cores, since the generated state now compacts from its first second. The leader's handling of misses changed too. The two have not been told apart.
+
+### What stands in the way
+
+- **The leader's readers** take 5 to 6 cores at 2 TB, or over 125 µs a write, although RocksDB needs 13 µs for a new key. They also wait for 6 to 13 cores, and so delay every other thread.
+- **Cores.** Five nodes at 2 TB keep 27 of 32 busy, of which 10 are not theirs. Only separate machines can show what they would take alone.
+- **Wake-ups.** Threads wait 55 µs for each switch at 40,000/s, and 110 µs at 100,000/s. We suppose that this is the cost of waking a halted virtual core. Polling hides it, for 85 µs of CPU a write.
