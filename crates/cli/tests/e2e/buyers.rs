@@ -314,13 +314,31 @@ async fn the_client_turns_to_a_follower_if_only_its_own_way_to_the_leader_is_cut
     let mut config = config(&cluster);
     config.endpoints = vec![proxy.local_addr().unwrap().to_string(), follower.clone()];
     let client = Client::new(config);
-    let (mut near, mut far) =
-        (proxy.accept().await.unwrap().0, TcpStream::connect(leader).await.unwrap());
-    let is_at_leader = async || client.endpoint().filter(|it| *it != follower).ok_or("it is not");
+    // The client drops its first connection if the follower answers sooner, and dials again.
+    let ((cut, is_cut), mut links) = (tokio::sync::watch::channel(false), JoinSet::new());
+    let forward = async {
+        loop {
+            let mut near = proxy.accept().await.unwrap().0;
+            let (mut far, mut is_cut) =
+                (TcpStream::connect(&leader).await.unwrap(), is_cut.clone());
+            links.spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = is_cut.changed() => std::future::pending().await,
+                    _ = copy_bidirectional(&mut near, &mut far) => {}
+                }
+            });
+        }
+    };
+    let is_at_leader = async || {
+        _ = client.range(pb::RangeRequest { key: KEY.into(), ..Default::default() }).await;
+        client.endpoint().filter(|it| *it != follower).ok_or("it is not")
+    };
     tokio::select! {
-        ended = copy_bidirectional(&mut near, &mut far) => panic!("{ended:?}"),
+        () = forward => unreachable!(),
         _ = eventually("the leader", is_at_leader) => {}
     }
+    cut.send(true).unwrap();
     client.range(pb::RangeRequest { key: KEY.into(), ..Default::default() }).await.unwrap();
     assert_eq!(client.endpoint(), Some(follower));
 }
