@@ -397,6 +397,9 @@ impl Sequencer {
             let put = write.is_blind_put.then(|| (write.effects(), lists.changes(write)[0]))?;
             Some(blind_put::follow_overlay(put, self.overlay.rows(), (at, index), &mut self.list)?)
         };
+        if write.is_out_of_bounds {
+            return Some(Outcome::Refused { refusal: Refusal::OutOfBounds, saw: index - 1 });
+        }
         let list = moved.map(|_| &self.list[..]);
         let bytes_at_most = write.effects_len() + list.map_or(0, <[u8]>::len);
         if bytes_at_most > self.entry_bytes_max || !have_one_length(at, index) {

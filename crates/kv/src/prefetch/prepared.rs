@@ -26,7 +26,7 @@ use crate::prefetch::chunks::{Chunks, SHARED_BYTES_MAX};
 use crate::request::answer::Answer;
 use crate::request::request_ref::{Body, RequestRef};
 use crate::state::changed_rows::{Change, ChangedRows, RowHash, changes_in};
-use crate::{Context, Cost, Heading, Meter, ResponseRef, is_long, revision};
+use crate::{Context, Cost, Heading, Meter, Refusal, ResponseRef, is_long, revision};
 
 /// A longer response is left to the sequencer, which knows whether there is room for it.
 const BODY_BYTES_MAX: usize = 16 << 10;
@@ -54,7 +54,7 @@ pub(crate) struct Lists {
 
 /// A write's outcome, provided that no row which it names has changed since its view. Each range is a
 /// part of the [`Lists`].
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Prepared {
     names: Range<u32>,
     changes: Range<u32>,
@@ -69,6 +69,8 @@ pub(crate) struct Prepared {
     pub is_blind_put: bool,
     /// Whether it names a row that an earlier write of its batch would change.
     follows_batch: bool,
+    /// Whether it is refused, because one of its `Add`s would pass a bound. It then has only `names`.
+    pub is_out_of_bounds: bool,
 }
 
 fn part<'a, T>(list: &'a [T], range: &Range<u32>) -> &'a [T] {
@@ -116,8 +118,8 @@ impl Lists {
         self.is_sparse = false;
     }
 
-    /// Evaluates `request` against `rows`, the state at `at`. Returns `None` if it is not plain, is refused,
-    /// has a large reply, or could have another outcome at another index.
+    /// Evaluates `request` against `rows`, the state at `at`. Returns `None` if it is not plain, is refused
+    /// for another reason than a bound, has a large reply, or could have another outcome at another index.
     pub fn prepare(
         &mut self,
         rows: &Rows,
@@ -131,31 +133,39 @@ impl Lists {
         // Only a command looks at the context.
         let (context, meter) = (Context::default(), Meter::new(Cost::SEQUENCER_MAX));
         let Evaluated { answer, revision, effects } =
-            evaluate(rows, rows.past(), at, request, context, &meter).ok()?;
+            match evaluate(rows, rows.past(), at, request, context, &meter) {
+                // Once a capacity is sold out, every order ends so.
+                Err(Refusal::OutOfBounds) => {
+                    return Some(Prepared {
+                        is_out_of_bounds: true,
+                        ..self.add_names(rows, needs)
+                    });
+                }
+                outcome => outcome.ok()?,
+            };
         let encoder = Encoder::new(effects, at + 1, usize::MAX).ok()?;
         let first_revision = self.revisions.len();
         let body = self.add_body(&answer, at)?;
-
-        let first_name = self.names.len();
-        let kept = needs.of_kept_leases(rows);
-        let spans = needs.spans().chain(kept.spans());
-        self.names.extend(spans.map(|(table, span)| RowHash::of(table, span.start())));
-        let is_changed = |name: &RowHash| self.changes.iter().any(|it| it.is_to(*name));
         let mut write = Prepared {
-            names: since(first_name, &self.names),
-            changes: 0..0,
             body,
             revisions: since(first_revision, &self.revisions),
-            effects_len: 0,
-            room: 0,
-            payload: BytesMut::new(),
             is_blind_put: is_blind_put(request) && effects.len() == 1,
-            follows_batch: self.names[first_name..].iter().any(is_changed),
+            ..self.add_names(rows, needs)
         };
         if !effects.is_empty() {
             self.lay_out(&mut write, &encoder, revision);
         }
         Some(write)
+    }
+
+    /// Begins a write with the rows that it names.
+    fn add_names(&mut self, rows: &Rows, needs: &Needs<'_>) -> Prepared {
+        let (first, kept) = (self.names.len(), needs.of_kept_leases(rows));
+        let spans = needs.spans().chain(kept.spans());
+        self.names.extend(spans.map(|(table, span)| RowHash::of(table, span.start())));
+        let is_changed = |name: &RowHash| self.changes.iter().any(|it| it.is_to(*name));
+        let follows_batch = self.names[first..].iter().any(is_changed);
+        Prepared { names: since(first, &self.names), follows_batch, ..Prepared::default() }
     }
 
     /// Adds the body of an answer that was evaluated after `at`, unless it has revisions that move outside its headers.
