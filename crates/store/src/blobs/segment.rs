@@ -65,11 +65,13 @@ fn link_and_verify(
         tidemark_task::give_way_sometimes();
         let SegmentPart::Payload { index, offset, .. } = part else { return Ok(()) };
         while let Some(blob) = expected.next_if(|blob| blob.id.index == index) {
-            if !bytes.get(blob.offset as usize..).is_some_and(|it| it.starts_with(&blob.bytes)) {
+            // The blob's own bytes have long left the processor's cache, and its hash identifies it as well.
+            let (mut slot, start) = (blob.slot(), blob.offset as usize);
+            if !bytes.get(start..start + blob.bytes.len()).is_some_and(|it| slot.matches(it)) {
                 return Err(io::ErrorKind::InvalidData.into());
             }
-            let len = blob.bytes.len() as u32;
-            slots.push(Slot::with_check(blob.id, offset + blob.offset, len, blob.check));
+            slot.offset = offset + blob.offset;
+            slots.push(slot);
         }
         Ok(())
     };
