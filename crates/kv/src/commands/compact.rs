@@ -30,11 +30,11 @@ pub(crate) fn compacted(keys: &impl Keys) -> Result<Option<i64>, Refusal> {
     value.map(|it| compacted_in(&it).map(revision).ok_or(Refusal::StateUnreadable)).transpose()
 }
 
-impl Write {
+impl<B: std::ops::Deref<Target = [u8]>> Write<B> {
     /// The revision that this write compacts at, if it is that of a `Compact`.
     pub fn compaction(&self) -> Option<Index> {
         let Self::Row(Table::Settings, key, Some(content)) = self else { return None };
-        compacted_in(&content.value).filter(|_| key == COMPACTED_KEY)
+        compacted_in(&content.value).filter(|_| **key == *COMPACTED_KEY)
     }
 }
 

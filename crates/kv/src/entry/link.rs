@@ -13,7 +13,7 @@
 
 use bytes::{BufMut, Bytes};
 use tidemark_log::Entry;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 pub use crate::entry::frame::split_link as split;
 use crate::entry::frame::{LINK, head_of};
@@ -28,7 +28,7 @@ pub fn hash_of(entry: &Entry) -> u64 {
 
 /// Like [`hash_of`], for an entry in another form.
 pub fn hash_of_parts(kind: u8, payload: &[u8]) -> u64 {
-    xxh3_64_with_seed(head_of(kind, payload), kind.into())
+    XxHash3_64::oneshot_with_seed(kind.into(), head_of(kind, payload))
 }
 
 /// The payload of an entry that holds `rest`, and follows the entry with this hash. That takes a copy,

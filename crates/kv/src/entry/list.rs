@@ -24,7 +24,7 @@ use std::ops::{Deref, DerefMut};
 use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{encode_varint, encoded_len_varint};
 use tidemark_log::Index;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::frame::{LIST, take_number};
 use crate::{Effect, Meta, Previous, Refusal, Table, ValueId, is_long, revision};
@@ -48,7 +48,7 @@ const PREFIX_BYTES: usize = 1 + size_of::<u32>() + size_of::<u64>();
 
 /// The hash of a list, or of a key or a value in the body. It has no seed, so any node can make it at any time.
 pub(crate) fn hash_of(bytes: &[u8]) -> u64 {
-    xxh3_64(bytes)
+    XxHash3_64::oneshot(bytes)
 }
 
 /// How much of what only helps its readers a list leaves out, in order to fit.

@@ -144,16 +144,46 @@ impl Iterator for Effects {
             return None;
         }
         let (mut rest, body) = (&payload[self.rest.clone()], &payload[self.rest.end..]);
-        let effect = match self.version {
-            Version::Old => old::take_effect(&mut rest, payload, id),
-            Version::Five | Version::Six(_) => {
-                list::take_effect(&mut rest, body, id, |it, _| payload.slice_ref(it))
-            }
-        };
+        let effect = take_effect(self.version, &mut rest, body, id, |it| payload.slice_ref(it));
         self.rest.start = self.rest.end - if effect.is_some() { rest.len() } else { 0 };
         self.next.ordinal += 1;
         Some(effect.ok_or(UnreadableEffects(id.index)))
     }
+}
+
+#[inline]
+fn take_effect<'a, B>(
+    version: Version,
+    rest: &mut &'a [u8],
+    body: &'a [u8],
+    id: ValueId,
+    share: impl Fn(&'a [u8]) -> B,
+) -> Option<Effect<B>> {
+    match version {
+        Version::Old => old::take_effect(rest, id, share),
+        Version::Five | Version::Six(_) => list::take_effect(rest, body, id, |it, _| share(it)),
+    }
+}
+
+/// Passes what [`Effects::of`] yields to `take`, each with its id, but counts no reference unless `share` does.
+#[inline]
+pub(crate) fn try_each_effect<'a, B, E: From<UnreadableEffects>>(
+    entry: &'a Entry,
+    share: impl Fn(&'a [u8]) -> B,
+    mut take: impl FnMut(Effect<B>, ValueId) -> Result<(), E>,
+) -> Result<(), E> {
+    let (payload, unreadable) = (&entry.payload[..], UnreadableEffects(entry.index));
+    if entry.kind != kind::EFFECTS {
+        return if kind::is_known(entry.kind) { Ok(()) } else { Err(unreadable.into()) };
+    }
+    let Frame { version, list } = Frame::of(payload);
+    let (body, mut rest) = (&payload[list.end..], &payload[list]);
+    let mut id = ValueId { index: entry.index, ordinal: 0 };
+    while !rest.is_empty() {
+        take(take_effect(version, &mut rest, body, id, &share).ok_or(unreadable)?, id)?;
+        id.ordinal += 1;
+    }
+    Ok(())
 }
 
 /// Where one effect lies in its list. That does not depend on the link or the receipt before the list.

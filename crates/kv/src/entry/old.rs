@@ -11,7 +11,6 @@
 //! version 4 the link. Such an entry has no body, so its hash and the running hash cover all of its
 //! payload, as they did in the builds that wrote it.
 
-use bytes::Bytes;
 use tidemark_log::Index;
 
 use super::frame::{take_number, take_sized};
@@ -20,10 +19,14 @@ use crate::{Effect, Meta, Previous, Table, ValueId};
 const PUT: u8 = 3;
 const DELETE: u8 = 4;
 
-/// Takes the effect `id` from the front of `rest`, which is a part of `payload`.
-pub(super) fn take_effect(rest: &mut &[u8], payload: &Bytes, id: ValueId) -> Option<Effect> {
+/// Takes the effect `id` from the front of `rest`. Each key and value passes through `share`.
+pub(super) fn take_effect<'a, B>(
+    rest: &mut &'a [u8],
+    id: ValueId,
+    share: impl Fn(&'a [u8]) -> B,
+) -> Option<Effect<B>> {
     let tag = *rest.split_off_first()?;
-    let key = payload.slice_ref(take_sized(rest)?);
+    let key = share(take_sized(rest)?);
     let previous = match Index(take_number(rest)?) {
         Index(0) => None,
         index => {
@@ -34,8 +37,11 @@ pub(super) fn take_effect(rest: &mut &[u8], payload: &Bytes, id: ValueId) -> Opt
     let content = match tag {
         PUT => {
             let (create_revision, version) = (take_number(rest)?, take_number(rest)?);
-            let value = payload.slice_ref(take_sized(rest)?);
-            Some((Meta { create_revision, version, ..Meta::of_value(id, value.len()) }, value))
+            let value = take_sized(rest)?;
+            Some((
+                Meta { create_revision, version, ..Meta::of_value(id, value.len()) },
+                share(value),
+            ))
         }
         DELETE => None,
         _ => return None,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidemark_etcd::pb::KeyValue;
 use tidemark_log::Index;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 use crate::{Clears, Cost, Meter, Refusal, Span, Table};
 
@@ -35,7 +35,7 @@ impl ValueId {
     /// It is never below 2^32, where the CRCs of old states are, and never `u64::MAX`, which means none.
     pub fn check_of(self, value: &[u8]) -> u64 {
         let number = u128::from(self.index.0) << 32 | u128::from(self.ordinal);
-        let hash = xxh3_64_with_seed(value, xxh3_64(&number.to_le_bytes()));
+        let hash = XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(&number.to_le_bytes()), value);
         if hash >> 32 == 0 || hash == u64::MAX { hash ^ 1 << 32 } else { hash }
     }
 }

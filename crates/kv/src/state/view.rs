@@ -49,13 +49,13 @@ impl<V: View> View for &V {
 
 /// What a key held until some entry replaced or deleted it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Undo {
+pub struct Undo<B = Bytes> {
     /// The key.
-    pub key: Bytes,
+    pub key: B,
     /// That entry. A key has at most one undo record for each.
     pub replaced_at: Index,
     /// The old row.
-    pub previous: Previous,
+    pub previous: Previous<B>,
 }
 
 /// The undo records of a [`View`], and the long values that they name.

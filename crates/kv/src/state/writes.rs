@@ -3,24 +3,24 @@
 //! The store, a mend, a rescue and the state in memory all carry out these writes. None of them needs a
 //! read, and carrying out a run of entries a second time changes nothing.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use tidemark_log::{Entry, Index, Term};
 
 use crate::auth::Policy;
-use crate::entry::{kind, link};
-use crate::{
-    Clears, Effect, Effects, Meta, Previous, Table, Undo, UnreadableEffects, ValueId, is_long,
-};
+use crate::entry::{kind, link, try_each_effect};
+use crate::{Clears, Effect, Meta, Previous, Table, Undo, UnreadableEffects, ValueId, is_long};
 
-/// One change to a state.
+/// One change to a state. `B` is how it holds bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Write {
+pub enum Write<B = Bytes> {
     /// A row is set, or is deleted if there is no content.
-    Row(Table, Bytes, Option<Content>),
+    Row(Table, B, Option<Content<B>>),
     /// The blob with this id and length has been replaced, and may be collected.
     Garbage(ValueId, usize),
     /// A key held this until now.
-    Undo(Undo),
+    Undo(Undo<B>),
     /// This is now the latest membership.
     Membership(Membership),
     /// This is now the first entry of the latest term.
@@ -33,7 +33,9 @@ impl Write {
         let meta = Meta::of_value(ValueId { index, ordinal: 0 }, value.len());
         Self::Row(Table::Auth, key.into(), Some(Content { meta, value, blob_check: None }))
     }
+}
 
+impl<B: Deref<Target = [u8]>> Write<B> {
     /// Keeps a state's policy in step with its rows.
     pub fn apply_to(&self, policy: &mut Policy) {
         if let Self::Row(Table::Auth, key, content) = self {
@@ -56,11 +58,11 @@ impl Write {
 
 /// What a row is set to.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Content {
+pub struct Content<B = Bytes> {
     /// Its numbers.
     pub meta: Meta,
     /// Its value, which is a part of the entry's payload.
-    pub value: Bytes,
+    pub value: B,
     /// The value's [check](ValueId::check_of), if it is a *blob*: a long value of [`Table::Keys`].
     pub blob_check: Option<u64>,
 }
@@ -83,93 +85,83 @@ pub struct Opening {
     pub hash: u64,
 }
 
-/// The writes that apply `entry`, in order. Afterwards, give them to
-/// [`Progress::advance`](crate::Progress::advance).
+/// The writes that apply `entry`, in order, for a caller that keeps them. Afterwards, give them to
+/// [`Progress::advance`](crate::Progress::advance). [`Progress::apply`](crate::Progress::apply) costs less.
 pub fn writes_of(entry: &Entry) -> Writes<'_> {
-    let Entry { index, term, ref payload, .. } = *entry;
-    let next = match entry.kind {
-        kind::MEMBERSHIP => Some(Write::Membership(Membership { index, payload: payload.clone() })),
-        kind::EMPTY => Some(Write::Opening(Opening { term, hash: link::hash_of(entry) })),
-        _ => None,
+    let (mut list, mut checks) = (Vec::new(), 0);
+    let keep = |write| {
+        list.push(Ok(write));
+        Ok(())
     };
-    Writes {
-        entry,
-        effects: Effects::of(entry).enumerate(),
-        next,
-        undo: None,
-        put: None,
-        checks: 0,
-    }
+    let outcome = try_each_write(entry, |it| entry.payload.slice_ref(it), &mut checks, keep);
+    list.extend(outcome.err().map(Err));
+    Writes { entry, list: list.into_iter(), checks }
 }
 
 /// The writes of one entry.
 #[derive(Debug)]
 pub struct Writes<'a> {
-    entry: &'a Entry,
-    effects: std::iter::Enumerate<Effects>,
-    /// A write that comes before those of the next effect.
-    next: Option<Write>,
-    /// The last effect's undo record, which does too.
-    undo: Option<Undo>,
-    /// The last effect's row, if that replaces a hidden one.
-    put: Option<Write>,
-    /// The sum of the checks of the long keys and values so far.
-    checks: u64,
-}
-
-impl<'a> Writes<'a> {
-    /// Returns the entry, and a hash of its long keys and values that cost no pass of its own over any blob.
-    pub(crate) fn finish(mut self) -> (&'a Entry, u64) {
-        self.by_ref().for_each(drop);
-        (self.entry, self.checks)
-    }
-
-    fn row_of(&mut self, Effect { table, key, content, previous }: Effect, id: ValueId) -> Write {
-        let replaced = previous.as_ref().map(Previous::value).filter(|(_, len)| is_long(*len));
-        self.next = replaced.map(|(id, len)| Write::Garbage(id, len));
-        let was_hidden = previous.as_ref().is_some_and(Previous::was_hidden);
-        self.undo = previous.and_then(|previous| undo_record(&key, previous, id.index));
-        self.add_check(id, &key);
-        let content = content.map(|(meta, value)| {
-            let blob_check = self.add_check(id, &value).filter(|_| table == Table::Keys);
-            Content { meta, value, blob_check }
-        });
-        // The store counts each row of version 1 as one more key, so a hidden row is first deleted.
-        if was_hidden && content.is_some() {
-            self.put = Some(Write::Row(table, key.clone(), content));
-            return Write::Row(table, key, None);
-        }
-        Write::Row(table, key, content)
-    }
-
-    fn add_check(&mut self, id: ValueId, bytes: &[u8]) -> Option<u64> {
-        let check = is_long(bytes.len()).then(|| id.check_of(bytes))?;
-        self.checks = self.checks.wrapping_add(check);
-        Some(check)
-    }
-}
-
-/// A row that the entry at `index` has itself put was never shown at any revision, and needs no record.
-fn undo_record(key: &Bytes, previous: Previous, index: Index) -> Option<Undo> {
-    let replaced_at = match previous {
-        Previous::Whole { hidden_at: Some(hidden_at), .. } => hidden_at,
-        _ => index,
-    };
-    (previous.value().0.index != index).then(|| Undo { key: key.clone(), replaced_at, previous })
+    pub(super) entry: &'a Entry,
+    list: std::vec::IntoIter<Result<Write, UnreadableEffects>>,
+    pub(super) checks: u64,
 }
 
 impl Iterator for Writes<'_> {
     type Item = Result<Write, UnreadableEffects>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if let Some(write) = self.next.take().or_else(|| self.undo.take().map(Write::Undo)) {
-            return Some(Ok(write));
-        }
-        if self.put.is_some() {
-            return self.put.take().map(Ok);
-        }
-        let (ordinal, effect) = self.effects.next()?;
-        let id = ValueId { index: self.entry.index, ordinal: ordinal as u32 };
-        Some(effect.map(|effect| self.row_of(effect, id)))
+        self.list.next()
     }
+}
+
+/// Passes the writes of `entry` to `take`, and adds the check of each long key and value to `checks`. That makes a hash of the
+/// body which costs no pass of its own over any blob.
+#[inline]
+pub(super) fn try_each_write<'a, B: Clone + Deref<Target = [u8]>, E: From<UnreadableEffects>>(
+    entry: &'a Entry,
+    share: impl Fn(&'a [u8]) -> B,
+    checks: &mut u64,
+    mut take: impl FnMut(Write<B>) -> Result<(), E>,
+) -> Result<(), E> {
+    let Entry { index, term, ref payload, .. } = *entry;
+    match entry.kind {
+        kind::MEMBERSHIP => {
+            take(Write::Membership(Membership { index, payload: payload.clone() }))?;
+        }
+        kind::EMPTY => take(Write::Opening(Opening { term, hash: link::hash_of(entry) }))?,
+        _ => {}
+    }
+    try_each_effect(entry, share, |Effect { table, key, content, previous }, id| {
+        let mut add_check = |bytes: &[u8]| {
+            let check = is_long(bytes.len()).then(|| id.check_of(bytes))?;
+            *checks = checks.wrapping_add(check);
+            Some(check)
+        };
+        add_check(&key);
+        let content = content.map(|(meta, value)| {
+            let blob_check = add_check(&value).filter(|_| table == Table::Keys);
+            Content { meta, value, blob_check }
+        });
+        let Some(previous) = previous else { return take(Write::Row(table, key, content)) };
+        // The store counts each row of version 1 as one more key, so a hidden row is first deleted.
+        let (first, last) = if previous.was_hidden() { (None, content) } else { (content, None) };
+        take(Write::Row(table, key.clone(), first))?;
+        let (replaced, len) = previous.value();
+        if is_long(len) {
+            take(Write::Garbage(replaced, len))?;
+        }
+        if let Some(undo) = undo_record(key.clone(), previous, index) {
+            take(Write::Undo(undo))?;
+        }
+        last.map_or(Ok(()), |content| take(Write::Row(table, key, Some(content))))
+    })
+}
+
+/// A row that the entry at `index` has itself put was never shown at any revision, and needs no record.
+fn undo_record<B>(key: B, previous: Previous<B>, index: Index) -> Option<Undo<B>> {
+    let replaced_at = match previous {
+        Previous::Whole { hidden_at: Some(hidden_at), .. } => hidden_at,
+        _ => index,
+    };
+    (previous.value().0.index != index).then_some(Undo { key, replaced_at, previous })
 }

@@ -1,5 +1,7 @@
 //! The blobs of one batch of entries, while they are only in memory.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use tidemark_kv::{Content, ValueId, Write};
 use tidemark_log::{Entry, Index};
@@ -68,11 +70,12 @@ impl BlobBuffer {
         self.bytes += entry.payload.len();
     }
 
-    pub fn add_write(&mut self, entry: &Entry, write: &Write) {
+    pub fn add_write(&mut self, entry: &Entry, write: &Write<impl Deref<Target = [u8]>>) {
         match *write {
             Write::Row(_, _, Some(Content { meta, ref value, blob_check: Some(check) })) => {
                 let offset = (value.as_ptr().addr() - entry.payload.as_ptr().addr()) as u32;
-                self.blobs.push(Blob { id: meta.value_id(), offset, bytes: value.clone(), check });
+                let bytes = entry.payload.slice_ref(value);
+                self.blobs.push(Blob { id: meta.value_id(), offset, bytes, check });
                 self.bytes += size_of::<Blob>();
             }
             Write::Garbage(id, len) => self.replaced.push((id.index, len as u64)),

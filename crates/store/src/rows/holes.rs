@@ -3,7 +3,7 @@
 //! A scan would otherwise step over each of their tombstones, and a past one over each of their undo records. The holes
 //! also say where a compaction is worth its while. They are kept in memory, and a state without them loses only speed.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -34,7 +34,7 @@ pub(crate) struct Holes(Arc<Vec<Hole>>);
 impl Holes {
     /// Follows a write of the entry at `index`.
     #[inline]
-    pub fn follow(&mut self, index: Index, write: &Write) {
+    pub fn follow(&mut self, index: Index, write: &Write<impl Deref<Target = [u8]>>) {
         match write {
             Write::Row(Table::Keys, key, Some(_)) if !self.0.is_empty() => self.fill(key),
             Write::Row(Table::Clears, name, Some(row)) => {
@@ -44,7 +44,7 @@ impl Holes {
                 }
             }
             Write::Row(Table::Clears, name, None) => {
-                if let Some(place) = self.0.iter().position(|hole| hole.name == name) {
+                if let Some(place) = self.0.iter().position(|hole| hole.name == **name) {
                     Arc::make_mut(&mut self.0)[place].swept_at = Some(index);
                 }
             }

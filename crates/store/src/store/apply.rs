@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use tidemark_formats::ClusterVersion;
 use tidemark_kv::fork::landmark_changes;
-use tidemark_kv::{History, Progress, Quarantine, Table, View, Write, kind, writes_of};
+use tidemark_kv::{History, Progress, Quarantine, Table, View, Write, kind};
 use tidemark_log::{Entry, Index, Position};
 
 use super::Store;
@@ -234,9 +234,8 @@ impl Store {
                     .map_err(|error| database.rocks.fail(error))?;
                 database.note_cluster_version(version);
             }
-            let mut writes = writes_of(entry);
-            for write in &mut writes {
-                let write = write?;
+            let before = progress;
+            progress.apply(entry, |write| {
                 blobs.add_write(entry, &write);
                 compacted = write.compaction().or(compacted);
                 write.apply_to(&mut policy);
@@ -253,10 +252,9 @@ impl Store {
                     Write::Undo(_) if !keeps_undo => undo_left_out = Some(entry.index),
                     _ => batch.write(entry.index, &write),
                 }
-            }
+                Ok::<_, StoreError>(())
+            })?;
             blobs.add_entry(entry);
-            let before = progress;
-            progress.advance(writes);
             landmark_changes(before, progress, |change| {
                 if database.cluster_version() >= ClusterVersion::THIRD {
                     batch.landmark(change);

@@ -17,7 +17,7 @@ pub(super) fn membership(store: &Store, version: u32) -> Entry {
 /// Stores a membership as an earlier program would have, which went on with its counts.
 pub(super) fn record_version(store: &Store, version: u32) {
     let (index, payload) = (Index(1), membership(store, version).payload);
-    tamper(store, |batch| batch.write(index, &Write::Membership(Membership { index, payload })));
+    tamper(store, |batch| batch.write(index, &<Write>::Membership(Membership { index, payload })));
     store.snapshot_and_wait().unwrap();
 }
 

@@ -34,6 +34,8 @@
 //! A *blob tombstone* says that a blob is garbage, and which entry
 //! replaced it. Its key is big-endian, so that the tombstones of one blob file are one range of keys.
 
+use std::ops::Deref;
+
 use bytes::{Buf, Bytes};
 use prost::encoding::encode_varint;
 use tidemark_formats::{ClusterVersion, STATE, made_up};
@@ -208,7 +210,10 @@ pub(crate) fn decode_row_and_check<'a>(
 }
 
 /// Appends the value of a row's record.
-pub(crate) fn encode_row(Content { meta, value, blob_check }: &Content, out: &mut Vec<u8>) {
+pub(crate) fn encode_row(
+    Content { meta, value, blob_check }: &Content<impl Deref<Target = [u8]>>,
+    out: &mut Vec<u8>,
+) {
     let (created, version) = (meta.create_revision.cast_unsigned(), meta.version.cast_unsigned());
     let ValueId { index, ordinal } = meta.value_id();
     varint::put(out, &[created, index.0, ordinal.into(), version, value.len() as u64]);
@@ -286,7 +291,7 @@ impl Batch {
     }
 
     /// Adds a write of the entry at `index`. It takes the place of any earlier one to the same record.
-    pub fn write(&mut self, index: Index, write: &Write) {
+    pub fn write(&mut self, index: Index, write: &Write<impl Deref<Target = [u8]>>) {
         match write {
             Write::Row(table, key, content) => self.row(index, *table, key, content.as_ref()),
             Write::Undo(record) => {
@@ -308,7 +313,13 @@ impl Batch {
         self.changes.put(&blob_tombstone_key(id), &self.value);
     }
 
-    fn row(&mut self, index: Index, table: Table, key: &[u8], content: Option<&Content>) {
+    fn row(
+        &mut self,
+        index: Index,
+        table: Table,
+        key: &[u8],
+        content: Option<&Content<impl Deref<Target = [u8]>>>,
+    ) {
         self.key.clear();
         self.value.clear();
         put_row_key(table, key, &mut self.key);

@@ -8,6 +8,8 @@
 //! Each zero byte of the key is followed by 0xff. So records sort by key and then by entry, even if one
 //! key is a prefix of another.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use tidemark_kv::{Meta, Previous, Undo, ValueId, is_long, revision};
 use tidemark_log::Index;
@@ -32,7 +34,7 @@ pub(super) fn record_key(key: &[u8], replaced_at: Index) -> Vec<u8> {
     out
 }
 
-pub(super) fn put_value(previous: &Previous, out: &mut Vec<u8>) {
+pub(super) fn put_value(previous: &Previous<impl Deref<Target = [u8]>>, out: &mut Vec<u8>) {
     let (id, len) = previous.value();
     varint::put(out, &[id.index.0, id.ordinal.into(), len as u64]);
     if let Previous::Whole { meta, short_value, .. } = previous {
