@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use tidemark_etcd::pb::compare::CompareTarget;
 use tidemark_etcd::pb::request_op::Request::RequestPut;
-use tidemark_etcd::pb::{Compare, PutRequest, RequestOp, TxnRequest};
+use tidemark_etcd::pb::{AddRequest, Compare, PutRequest, RequestOp, TxnRequest};
 use tidemark_log::Index;
 
 use crate::prefetch::prefetch_unprepared;
 use crate::testing::{ENTRY_BYTES_MAX, Requests, Serial, put};
 use crate::{
-    Cost, Heading, MemoryState, Meter, Outcome, Prefetched, Receipt, Request, Sequencer, Source,
-    Turn, View, prefetch, revision,
+    Cost, Heading, MemoryState, Meter, Outcome, Prefetched, Receipt, Refusal, Request, Sequencer,
+    Source, Turn, View, prefetch, revision,
 };
 
 #[test]
@@ -201,4 +201,26 @@ fn a_batch_that_holds_a_large_value_is_not_kept_for_reuse() {
         [put("slot", "a"), put("slot", vec![2; 100_000]), swap].each_ref().map(is_kept),
         [true, false, false]
     );
+}
+
+#[test]
+fn an_order_that_was_prepared_as_sold_out_gets_what_has_been_given_back_since() {
+    let add =
+        |delta| Request::Add(AddRequest { key: "tonnes".into(), delta, ..Default::default() });
+    let mut model = Serial::default();
+    model.run(&put("tonnes", "1")).unwrap();
+    let mut index = model.state.applied().index;
+    let mut sequencer = Sequencer::new(index, ENTRY_BYTES_MAX);
+    let refusals = [add(-2), add(1), add(-2), add(-2)].map(|request| {
+        let (ticket, batch) = (sequencer.begin(), prefetch(&model.state, &request));
+        assert!(batch.prepared[0].is_some());
+        let outcome = sequencer.evaluate(ticket, &request, batch, index + 1);
+        if let Outcome::Refused { refusal, saw } = outcome {
+            return Some((refusal, saw));
+        }
+        index = index + 1;
+        None
+    });
+    let sold_out_at = |index| Some((Refusal::OutOfBounds, Index(index)));
+    assert_eq!(refusals, [sold_out_at(1), None, None, sold_out_at(3)]);
 }
