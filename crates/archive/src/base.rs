@@ -12,7 +12,7 @@ use tidemark_kv::link;
 use tidemark_log::{Index, Position};
 use tidemark_store::{
     Backup, Donors, FetchPlan, Objects, Run, Sink, StateReply, StateRequest, Store, StoreConfig,
-    StoredBackup,
+    StoreError, StoredBackup,
 };
 
 use crate::archive::{Archive, patiently};
@@ -25,6 +25,17 @@ use crate::target::Target;
 /// How long a checkpoint may take to become durable on a majority.
 const TIDEMARK_WAIT_MAX: Duration = Duration::from_secs(30);
 const TIDEMARK_POLL: Duration = Duration::from_millis(20);
+/// A base that fails goes on once more for each time that it has sent this much, up to a limit. A small one is not worth
+/// keeping, and its failure should let another member step in.
+const BYTES_PER_RESUMPTION: u64 = if cfg!(test) { 1 } else { 1 << 30 };
+const RESUMPTIONS_MAX: u64 = 16;
+/// The pause before it goes on doubles between these, so all of them outlast an outage of about two hours.
+const RESUME_PAUSE_MIN: Duration = Duration::from_millis(if cfg!(test) { 1 } else { 5000 });
+const RESUME_PAUSE_MAX: Duration = RESUME_PAUSE_MIN.saturating_mul(120);
+/// How often a base says how far it has come.
+const REPORT_INTERVAL: Duration = Duration::from_mins(5);
+const OUTPACED: &str = "the archive's new base hardly gains on the cluster's writes, so it may take days. It needs \
+    three times their rate from this node's disk, its --background-rate and its link to the archive";
 
 impl Objects for Archive {
     fn get(&self, id: &[u8; 32]) -> Result<Bytes, String> {
@@ -99,6 +110,17 @@ pub(crate) struct BaseUpload {
     pub is_cancelled: Arc<AtomicBool>,
     /// The last checkpoint, and what the base would say of it.
     pub checkpoint: Mutex<Option<Base>>,
+    pub sent: Mutex<Sent>,
+}
+
+/// How far a base has come.
+#[derive(Default)]
+pub(crate) struct Sent {
+    bytes: u64,
+    /// When that was last reported, and what it was then.
+    reported: Option<(Instant, u64)>,
+    /// Whether it has been found to gain little on the writes.
+    is_outpaced: bool,
 }
 
 impl BaseUpload {
@@ -107,7 +129,7 @@ impl BaseUpload {
         self,
         at_least: Index,
         earlier: Option<ObjectId>,
-        config: StoreConfig,
+        config: &StoreConfig,
     ) -> Result<Base, ArchiveError> {
         let unusable = |why: &ArchiveError| tracing::warn!("the new base sends everything: {why}");
         let earlier = match earlier.map(|id| self.archive.stored(id)) {
@@ -126,8 +148,10 @@ impl BaseUpload {
         };
         let (this, plan) = (Arc::new(self), FetchPlan { at_least, ..FetchPlan::default() });
         this.delete_work()?;
-        let stored =
-            Store::back_up_to(&*this, plan, this.clone(), earlier.as_ref(), &this.work, config);
+        let stored = this.resuming(|| {
+            let (sink, config) = (this.clone(), config.clone());
+            Store::back_up_to(&*this, plan, sink, earlier.as_ref(), &this.work, config)
+        });
         let (deleted, stored) = (this.delete_work(), stored?);
         let base = this.checkpoint.lock().expect("a backup has a checkpoint");
         assert_eq!(base.index, stored.listing().progress.position.index);
@@ -137,6 +161,33 @@ impl BaseUpload {
             object: Some(ObjectId(object)),
             ..base
         })
+    }
+
+    /// Repeats an `upload` that fails, which then keeps the values that it has sent.
+    ///
+    /// Those are born under this base, and no sweep deletes them while its basing stands. Once that is lost, the base
+    /// is never added. So only this process can go on with them: to a later one they are dead.
+    fn resuming<T>(&self, upload: impl Fn() -> Result<T, StoreError>) -> Result<T, StoreError> {
+        let (mut resumptions, mut pause) = (0, RESUME_PAUSE_MIN);
+        loop {
+            *self.checkpoint.lock() = None;
+            let outcome = upload();
+            let earned = RESUMPTIONS_MAX.min(self.sent.lock().bytes / BYTES_PER_RESUMPTION);
+            match &outcome {
+                Err(why) if resumptions < earned && self.check_may_go_on().is_ok() => {
+                    tracing::warn!("the archive's new base goes on in {pause:?}, after: {why}");
+                }
+                _ => return outcome,
+            }
+            let due = Instant::now() + pause;
+            while Instant::now() < due {
+                if self.is_cancelled.load(Relaxed) {
+                    return outcome;
+                }
+                std::thread::sleep(TIDEMARK_POLL);
+            }
+            (resumptions, pause) = (resumptions + 1, RESUME_PAUSE_MAX.min(2 * pause));
+        }
     }
 
     fn delete_work(&self) -> Result<(), ArchiveError> {
@@ -220,6 +271,22 @@ impl Donors for BaseUpload {
 
     fn note_progress(&self, index: Index, left_bytes: u64) {
         self.ledger.note_progress(index, left_bytes);
+        let (Sent { bytes, reported, .. }, now) = (&mut *self.sent.lock(), Instant::now());
+        let (at, bytes_before) = *reported.get_or_insert((now, *bytes));
+        if now - at >= REPORT_INTERVAL {
+            let mb_per_second = (*bytes - bytes_before) as f64 / 1e6 / (now - at).as_secs_f64();
+            let [sent, left] = [*bytes, left_bytes].map(|it| it as f64 / 1e9);
+            tracing::info!(
+                "the archive's new base has sent {sent:.1} GB, lately at {mb_per_second:.0} MB/s, and has about {left:.1} GB left"
+            );
+            *reported = Some((now, *bytes));
+        }
+    }
+
+    fn note_gaining(&self, is_gaining: bool) {
+        if !is_gaining && !std::mem::replace(&mut self.sent.lock().is_outpaced, true) {
+            tracing::warn!("{OUTPACED}");
+        }
     }
 }
 
@@ -234,11 +301,13 @@ impl Sink for BaseUpload {
         let has_checkpoint = self.checkpoint.lock().is_some();
         self.ledger.note_base_upload(bytes.len(), has_checkpoint);
         let id = ObjectId::new(self.born, self.archive.seal.hash(&bytes));
-        let stored = self.archive.seal.encrypt(bytes);
+        let (len, stored) = (bytes.len() as u64, self.archive.seal.encrypt(bytes));
         let put = || {
             self.check_may_go_on().map_err(ArchiveError::Refused)?;
             crate::ledger::put(&self.archive, &*self.ledger, &base_object_name(id), stored.clone())
         };
-        patiently(put).map(|()| id.0).map_err(|why| why.to_string())
+        patiently(put).map_err(|why| why.to_string())?;
+        self.sent.lock().bytes += len;
+        Ok(id.0)
     }
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use tempfile::TempDir;
@@ -11,7 +12,7 @@ use tidemark_core::archive::{Purpose, Standing};
 use tidemark_kv::testing::{Serial, put};
 use tidemark_kv::{Command, MarkTime, Request};
 use tidemark_log::{Entry, Index};
-use tidemark_store::{Donors, StateReply, StateRequest, StoreConfig};
+use tidemark_store::{Donors, StateReply, StateRequest, Store, StoreConfig, ValueRequest};
 
 use crate::format::{manifest_name, span_name};
 use crate::{
@@ -78,6 +79,69 @@ fn archive_of(log: Vec<Entry>, seal: &Seal) -> (TempDir, Archive) {
         (archiver.report(now).archived_index == last).then_some(())
     });
     (dir, Archive::open(&location, seal.clone()).unwrap())
+}
+
+/// A ledger with a state, which declines its first few checkpoints.
+struct Declining {
+    log: Listed,
+    store: Store,
+    declines: AtomicU64,
+    given_values: AtomicU64,
+}
+
+impl Donors for Declining {
+    fn ask(&self, _: usize, request: &StateRequest) -> Result<StateReply, String> {
+        let decline = || self.declines.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1)).is_ok();
+        match request {
+            StateRequest::Checkpoint(..) if decline() => return Err("not now".to_owned()),
+            StateRequest::Values(_, ValueRequest::Values(wanted)) => {
+                self.given_values.fetch_add(wanted.len() as u64, SeqCst);
+            }
+            _ => {}
+        }
+        Ok(self.store.answer(request))
+    }
+}
+
+impl Ledger for Declining {
+    fn standing(&self) -> Option<Standing> {
+        self.log.standing()
+    }
+
+    fn entries(&self, entries: RangeInclusive<Index>, max: usize) -> Result<Vec<Entry>, String> {
+        self.log.entries(entries, max)
+    }
+}
+
+#[test]
+fn a_base_that_fails_goes_on_with_the_values_that_it_has_sent_but_not_for_ever() {
+    for (declines, is_taken) in [(3, true), (u64::MAX, false)] {
+        let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::upgraded());
+        for number in 0..100 {
+            model.run(&put(format!("key{number}"), vec![number; 1000])).unwrap();
+        }
+        let store =
+            Store::open(&dir.path().join("state"), StoreConfig::small(), Arc::new(|_| true));
+        let store = store.unwrap();
+        store.apply(&model.log).unwrap();
+        let (log, declines, given_values) = (Listed(model.log), declines.into(), 0.into());
+        let ledger = Arc::new(Declining { log, store, declines, given_values });
+        let location = Location::Directory(dir.path().join("archive"));
+        let config = WriterConfig {
+            location: location.clone(),
+            seal: Seal::default(),
+            purpose: Purpose::OneBase,
+            keep: None,
+            work: dir.path().join("work"),
+            run_bytes_max: 1,
+            store: StoreConfig::small(),
+        };
+        let outcome = Writer::open(config).unwrap().run(ledger.clone(), |archiver, _| {
+            archiver.base_in_archive().map(|_| true).or(archiver.failures().next().map(|_| false))
+        });
+        assert_eq!((outcome, ledger.given_values.load(SeqCst)), (is_taken, 100));
+        assert_eq!(faults(&Archive::open(&location, Seal::default()).unwrap()), [""; 0]);
+    }
 }
 
 fn faults(archive: &Archive) -> Vec<String> {

@@ -184,9 +184,10 @@ impl Jobs {
                     born,
                     is_cancelled: self.is_base_cancelled.clone(),
                     checkpoint: Mutex::new(None),
+                    sent: Mutex::default(),
                 };
                 let failed = |why| ArchiveError::Refused(format!("a base has failed: {why}"));
-                let base = upload.run(at_least, earlier, config.store.clone()).map_err(failed)?;
+                let base = upload.run(at_least, earlier, &config.store).map_err(failed)?;
                 if base.hash.is_none() && config.purpose == Purpose::Continuous {
                     return Err(failed(ArchiveError::Refused(
                         "the log lacks its last entry".to_owned(),
