@@ -1,8 +1,8 @@
 //! Has the store [compare](Store::compare) its rows with those of every other member, page by page and for ever.
 //!
 //! Each node does so for itself, and tells the others what it finds. A member that does not answer holds up only
-//! the pass over its own rows. The first pass of a state is as fast as the scheduler allows. Once it has
-//! ended for every member without a difference, the state is [reconciled](Store::is_reconciled).
+//! the pass over its own rows. Once the first pass has ended for every member without a difference, the state is
+//! [reconciled](Store::is_reconciled). While an upgrade or an operator waits for that, it is as fast as the scheduler allows.
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
@@ -27,6 +27,8 @@ pub(super) const PASSES_FILE: &str = "COMPARED";
 const SAVING_INTERVAL: Duration = Duration::from_mins(1);
 /// The least rate at which each member's rows are fetched, in bytes a second.
 const RATE_MIN: f64 = 128e3;
+/// The same for a first pass that nobody waits for. That follows each transfer, which has just proved the donor's rows.
+const FIRST_RATE_MIN: f64 = 4e6;
 /// A pass aims to take this share of the scrub's period, since the tables store the rows' keys in fewer bytes.
 const PERIOD_SHARE: f64 = 0.25;
 /// How often the members and the operator's decision are looked at.
@@ -252,9 +254,14 @@ impl Comparison {
                 continue;
             };
             let period = ScrubConfig::default().pass_time_max.as_secs_f64() * PERIOD_SHARE;
-            let rate = RATE_MIN.max(self.store.stats().table_bytes as f64 / period);
-            let mut pause =
-                Duration::from_secs_f64(pass.ended_at.map_or(0.0, |_| bytes as f64 / rate));
+            let is_awaited = !self.store.is_reconciled() || self.store.differing_rows() > 0;
+            let rate_min = match pass.ended_at {
+                Some(_) => RATE_MIN,
+                None if is_awaited => f64::INFINITY,
+                None => FIRST_RATE_MIN,
+            };
+            let rate = rate_min.max(self.store.stats().table_bytes as f64 / period);
+            let mut pause = Duration::from_secs_f64(bytes as f64 / rate);
             if next.is_none() {
                 pass.ended_at =
                     Some(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
