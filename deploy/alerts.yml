@@ -77,7 +77,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Its last message says why."
       - alert: TidemarkNodeIsNotReady
-        expr: tidemark_ready == 0 unless delta(tidemark_transfer_done_bytes[5m]) > 0
+        expr: tidemark_ready == 0 unless (delta(tidemark_transfer_done_bytes[5m]) > 0 or delta(tidemark_transfer_checked_bytes[5m]) > 0)
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -272,14 +272,10 @@ fn remarks(rows: &[Row]) -> Vec<String> {
         remarks.extend(
             awaited.map(|why| format!("{name}: the upgrade cannot be finished yet, since {why}")),
         );
-        remarks.extend(transfer.iter().map(|transfer| {
-            let (done, total) = (transfer.bytes_done >> 20, transfer.bytes_total >> 20);
-            let left = transfer.seconds_left.map_or(String::new(), |seconds| {
-                let (hours, minutes) = (seconds / 3600, seconds / 60 % 60);
-                format!(", with about {hours}:{minutes:02}:{:02} to go", seconds % 60)
-            });
-            format!("{name}: has received {done} of {total} MiB of the state{left}")
-        }));
+        // A node of this release says so itself, in what it is waiting for.
+        let transfer = transfer.iter().map(ToString::to_string);
+        let unsaid = transfer.filter(|it| !waiting.as_ref().is_some_and(|why| why.contains(it)));
+        remarks.extend(unsaid.map(|transfer| format!("{name}: {transfer}")));
     }
     remarks
 }

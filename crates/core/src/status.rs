@@ -329,9 +329,27 @@ pub struct TransferStatus {
     pub bytes_done: u64,
     /// The size of the checkpoint being received.
     pub bytes_total: u64,
-    /// How long the rest would take at the rate so far, once there is a rate. It is absent while what has
-    /// arrived is being checked.
+    /// How much of its tables and slots the node has read, to check every row.
+    pub bytes_checked: u64,
+    /// All that it has to read for that, or 0 until the check begins.
+    pub bytes_to_check: u64,
+    /// How long the rest of the copy, or else of the check, would take at its rate so far, once it has one.
     pub seconds_left: Option<u64>,
+}
+
+impl std::fmt::Display for TransferStatus {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (done, total) = (self.bytes_done >> 20, self.bytes_total >> 20);
+        match self.bytes_checked.saturating_mul(100).checked_div(self.bytes_to_check) {
+            Some(percent) => {
+                write!(f, "is checking every row of the state, and has done {percent}%")?;
+            }
+            None => write!(f, "has received {done} of {total} MiB of the state")?,
+        }
+        let Some(seconds) = self.seconds_left else { return Ok(()) };
+        let (hours, minutes) = (seconds / 3600, seconds / 60 % 60);
+        write!(f, ", with about {hours}:{minutes:02}:{:02} to go", seconds % 60)
+    }
 }
 
 /// The revisions at which acknowledged writes may be lost.

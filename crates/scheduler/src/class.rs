@@ -30,6 +30,8 @@ pub enum Class {
     Tables,
     /// Counting all keys again, in each pass of the scrub.
     Recount,
+    /// Reading all rows at both ends of a return, and the receiver's slots.
+    Proof,
 }
 
 /// What a class is entitled to while the log is busy. Rates are in bytes a second.
@@ -51,7 +53,7 @@ pub(crate) struct Terms {
 
 impl Class {
     /// Every class, in the order of their numbers.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::OldLog,
         Self::Member,
         Self::Blobs,
@@ -64,6 +66,7 @@ impl Class {
         Self::Recheck,
         Self::Tables,
         Self::Recount,
+        Self::Proof,
     ];
 
     pub(crate) fn terms(self) -> Terms {
@@ -81,6 +84,7 @@ impl Class {
             Self::Recheck =>    ( 2.0,  64.0, 1.15, 0.5, None),
             Self::Tables =>     ( 4.0,  64.0, 1.15, 0.7, None),
             Self::Recount =>    ( 2.0,   2.0, 1.0,  1.0, None),
+            Self::Proof =>      (32.0, 256.0, 1.2,  0.7, Some(32.0)),
         };
         Terms { floor: floor * MIB, resting: resting * MIB, growth, cut, weight }
     }
@@ -98,12 +102,13 @@ impl Class {
 
     /// Whether it yields to slow commits, and not only to a slow log. Commits are quickest once a member that
     /// is a little behind has caught up. Blobs that wait cost more I/O later, and a late snapshot a longer replay.
+    /// A proof keeps only one follower busy, and would take nine minutes for 2 TB at its floor.
     pub(crate) fn yields_to_commits(self) -> bool {
-        !matches!(self, Self::OldLog | Self::Blobs | Self::State)
+        !matches!(self, Self::OldLog | Self::Blobs | Self::State | Self::Proof)
     }
 
     /// Whether a member that is behind needs this work in order to catch up.
     pub(crate) fn serves_catching_up(self) -> bool {
-        matches!(self, Self::OldLog | Self::Member | Self::Blobs | Self::State)
+        matches!(self, Self::OldLog | Self::Member | Self::Proof | Self::Blobs | Self::State)
     }
 }

@@ -33,6 +33,9 @@ const RETURN_SHARE: f64 = 0.02;
 /// A catch-up that is slower than the writes never ends, and such a recheck lets the log grow. So the floor of each is
 /// this multiple of their rate.
 const CATCH_UP_FLOOR: f64 = 1.5;
+/// Neither does a large backup. So only a slow log, and no slow commit, holds one below this multiple of the writes' rate.
+/// At the peak, 2 TB then take four to five hours. A leader sends four times that rate, so a member's link has the room.
+const BACKUP_OVER_WRITES: f64 = 3.0;
 
 /// What the log has done since it was opened, and where this member stands.
 #[derive(Clone, Copy, Debug, Default)]
@@ -128,7 +131,7 @@ impl Paces {
         let floor = class.terms().floor * class.urgent_floor().powf(urgency);
         let catch_up = CATCH_UP_FLOOR * self.log_bytes_per_sec;
         match class {
-            Class::OldLog | Class::Recheck => floor.max(catch_up),
+            Class::OldLog | Class::Recheck | Class::Proof => floor.max(catch_up),
             Class::Member => floor.max(catch_up / self.latest.donors.max(1) as f64),
             _ => floor,
         }
@@ -184,11 +187,14 @@ impl Paces {
 
         for class in Class::ALL {
             let (terms, used, rate) = (class.terms(), used(class), &mut self.rates[class as usize]);
+            let is_outpaced =
+                class == Class::Backup && *rate < BACKUP_OVER_WRITES * self.log_bytes_per_sec;
+            let yields_to_commits = class.yields_to_commits() && !is_outpaced;
             if used == 0.0 {
                 *rate *= (terms.resting / *rate).powf(RETURN_SHARE);
             } else if class.takes_turns() && !start.log.has_turn {
                 continue;
-            } else if is_log_slow || (are_commits_slow && class.yields_to_commits()) {
+            } else if is_log_slow || (are_commits_slow && yields_to_commits) {
                 *rate = used.clamp(*rate * USED_SHARE_MIN, *rate) * terms.cut;
             } else if used >= *rate * USED_SHARE {
                 *rate *= terms.growth;
@@ -341,6 +347,20 @@ mod tests {
         };
         assert!((70.0..150.0).contains(&rate(Class::Member)), "{}", rate(Class::Member));
         assert!(rate(Class::OldLog) > 560.0);
+    }
+
+    #[test]
+    fn only_a_slow_log_keeps_a_backup_from_outrunning_the_writes_or_slows_a_proof() {
+        for (class, quick_mb) in [(Class::Backup, 160.0..240.0), (Class::Proof, 560.0..4000.0)] {
+            let rate_on = |disk_mb| {
+                let mut run = Run { crowding_mb: 1.0, ..Run::on_disk_of(disk_mb) };
+                run.greedy(&[], 10);
+                run.greedy(&[class], 10);
+                run.greedy(&[class], 10).0[class as usize]
+            };
+            assert!(quick_mb.contains(&rate_on(4000.0)), "{class:?}: {}", rate_on(4000.0));
+            assert!(rate_on(300.0) < 150.0, "{class:?}: {}", rate_on(300.0));
+        }
     }
 
     #[test]

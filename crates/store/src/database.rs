@@ -46,6 +46,7 @@ use crate::files::checksum::{FileInfo, crc32c};
 use crate::files::directory::{Generation, StateDirectory};
 use crate::migration::settle_pruning;
 use crate::parallel::both;
+use crate::pass::Pass;
 use crate::rows::deletion_room::DeletionRoom;
 use crate::rows::holes::Holes;
 use crate::rows::rocks::Cache;
@@ -195,8 +196,18 @@ pub(crate) fn open_rows(
     config: &StoreConfig,
     cache: &Cache,
 ) -> Result<DB, StoreError> {
-    let options = options::read_options(config, cache);
-    let db = options::open_guarded(path, || DB::open_for_read_only(&options, path, false))?;
+    open_read_only(path, &options::read_options(config, cache))
+}
+
+/// Like [`open_rows`], for reading all of them once.
+pub(crate) fn open_rows_to_scan(path: &Path, config: &StoreConfig) -> Result<DB, StoreError> {
+    let mut options = options::read_options(config, &options::scan_cache(config));
+    options::tune_for_scans(&mut options, path);
+    open_read_only(path, &options)
+}
+
+fn open_read_only(path: &Path, options: &rust_rocksdb::Options) -> Result<DB, StoreError> {
+    let db = options::open_guarded(path, || DB::open_for_read_only(options, path, false))?;
     check_tables(&db, path).map(|()| db)
 }
 
@@ -602,10 +613,12 @@ impl<'a> ReadOnlyDatabase<'a> {
     }
 
     /// Fails unless the blob files have a slot for the value of every row. It reads all rows and slots.
-    pub fn check_rows_have_values(&self) -> Result<(), StoreError> {
+    pub fn check_rows_have_values(&self, pass: &Pass<'_>) -> Result<(), StoreError> {
         let (Self { db, blob_list, .. }, place) = (self, (&self.disk, self.path));
         let replaced = |first, last| scan::replaced_blobs(db, first, last);
-        if files_add_up_to(|empty| scan::tally_rows(db, empty), &replaced, blob_list, place)? {
+        pass.expect(scan::table_bytes(db), blob_list.slot_bytes());
+        let tally_rows = |empty: &_| scan::tally_rows(db, empty, pass);
+        if files_add_up_to(tally_rows, &replaced, (blob_list, place), pass)? {
             return Ok(());
         }
         // Only the slow way tells a row without a value from a value without a row, which does no harm.

@@ -40,6 +40,7 @@ mod files;
 mod format;
 mod migration;
 mod parallel;
+mod pass;
 mod repair;
 mod rows;
 mod slot;
@@ -64,6 +65,7 @@ pub use error::StoreError;
 pub use files::checksum::{FileInfo, PIECE_BYTES};
 pub use files::objects::{ObjectId, Objects, Sink};
 pub use format::{FormatFileStatus, check_state_format, cluster_version_in};
+pub use pass::Checked;
 pub use repair::compare::{Compared, FIRST_ROW};
 pub use repair::loss::{KeySpan, LostValue};
 pub use repair::readable::{

@@ -161,6 +161,9 @@ fn five_nodes_serve_a_computed_state_through_a_return_and_a_killed_leader() {
     };
     let (results, minutes) = (read("results.json"), read("minutes.json"));
     assert!(results["measurements"][0]["read_back"].as_u64() > Some(1000), "{results}");
+    let log = |node| dir.path().join(format!("out/scenario/steady/cluster1-n{node}.log"));
+    let logs: String = (1..=5).map(|node| std::fs::read_to_string(log(node)).unwrap()).collect();
+    assert!(logs.contains("checking every row") && !logs.contains("copying all tables"), "{logs}");
     let old_reads = minutes[1]["old_reads"].as_array().unwrap();
     assert!(old_reads[0].as_u64() > Some(0), "the tables were read from the mount: {minutes}");
     assert_eq!(dir.path().join("data").read_dir().unwrap().count(), 0);

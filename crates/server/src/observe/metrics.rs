@@ -327,6 +327,8 @@ impl Collector for StatusGauges {
                 "The size of the current state transfer.",
                 transfer.bytes_total,
             ),
+            ("transfer_checked_bytes", "Read so far to check its rows.", transfer.bytes_checked),
+            ("transfer_check_size_bytes", "All that its check reads.", transfer.bytes_to_check),
         ] {
             let value: u64 = value;
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;

@@ -28,9 +28,6 @@ const COLD: &str = "it is reading its tables' filters into memory, which takes s
 const STATUS_DELAY_MAX: Duration = Duration::from_millis(1500);
 const WARNING_INTERVAL_TICKS: u64 = 100 * ELECTION_TICKS;
 
-const CHECKING: &str = ". The values have arrived, and this node is checking every row, which takes \
-    about 30 s for 100 million keys";
-
 /// Runs on the driver's thread. It never waits for the disk.
 pub(crate) struct StatusReporter {
     name: String,
@@ -149,10 +146,13 @@ impl StatusReporter {
         status.transfer = transfer.fetching.map(|fetching| {
             let donor = replica.identity().membership.member(fetching.donor);
             let time_left = fetching.time_left().filter(|_| !transfer.is_outpaced);
+            let checked = fetching.checked.unwrap_or_default();
             TransferStatus {
                 from: donor.map_or(fetching.donor.0, |member| member.public_id().0),
                 bytes_done: fetching.done_bytes,
                 bytes_total: fetching.done_bytes + fetching.left_bytes,
+                bytes_checked: checked.done_bytes,
+                bytes_to_check: checked.total_bytes,
                 seconds_left: time_left.map(|left| left.as_secs()),
             }
         });
@@ -162,8 +162,8 @@ impl StatusReporter {
         {
             if transfer.is_objected_to || self.sources.store.differing_rows() > 0 {
                 comparison::NO_STATE_IS_GIVEN.clone_into(why);
-            } else if transfer.fetching.is_some_and(|it| it.is_checking) {
-                why.push_str(CHECKING);
+            } else if let Some(transfer) = &status.transfer {
+                *why = format!("{why}. This node {transfer}");
             }
         }
 

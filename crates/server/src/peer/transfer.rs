@@ -14,7 +14,8 @@ use tidemark_log::Index;
 use tidemark_replica::{DiskId, Losses};
 use tidemark_scheduler::{Class, Scheduler};
 use tidemark_store::{
-    Donors, FetchPlan, StagedCheckpoint, StateReply, StateRequest, Store, StoreError, Summary,
+    Checked, Donors, FetchPlan, StagedCheckpoint, StateReply, StateRequest, Store, StoreError,
+    Summary,
 };
 use tokio::runtime::Handle;
 
@@ -72,19 +73,20 @@ pub(crate) struct Fetching {
     pub done_bytes: u64,
     /// About how much is still to come. It grows with the writes that the cluster takes meanwhile.
     pub left_bytes: u64,
-    /// Whether the rows are being [checked](Donors::note_checking).
-    pub is_checking: bool,
+    /// How far the rows have been [checked](Donors::note_checking), once that has begun.
+    pub checked: Option<Checked>,
+    /// When the try began, and later when its check did.
     began: Instant,
 }
 
 impl Fetching {
-    /// How long the rest would take at this try's rate so far, once anything has arrived. That rate says
-    /// nothing of the check.
+    /// How long the rest of the copy, or else of the check, would take at its rate so far, once it has one.
     pub fn time_left(&self) -> Option<Duration> {
-        if self.is_checking {
-            return None;
-        }
-        let ratio = self.left_bytes as f64 / self.done_bytes as f64;
+        let (left_bytes, done_bytes) = match self.checked {
+            Some(it) => (it.total_bytes - it.done_bytes, it.done_bytes),
+            None => (self.left_bytes, self.done_bytes),
+        };
+        let ratio = left_bytes as f64 / done_bytes as f64;
         Duration::try_from_secs_f64(self.began.elapsed().as_secs_f64() * ratio).ok()
     }
 }
@@ -419,18 +421,21 @@ impl<E: Fn(Index) + Sync> Donors for Members<E> {
         let mut progress = progress.lock();
         let (donor, began) = (self.links[0].disk, self.began);
         let done_bytes = progress.fetching.map_or(0, |it| it.done_bytes);
-        progress.fetching =
-            Some(Fetching { donor, done_bytes, left_bytes, is_checking: false, began });
+        progress.fetching = Some(Fetching { donor, done_bytes, left_bytes, checked: None, began });
         // A try can last for hours, so its end is too late to stop asking for room.
         let plan = FetchPlan { reserve_bytes: reserve_bytes.load(Relaxed), ..FetchPlan::default() };
         progress.unfit_bytes.take_if(|bytes| store.has_space_for(plan.room_for(*bytes)));
     }
 
-    fn note_checking(&self) {
+    fn note_checking(&self, checked: Checked) {
         let mut progress = self.transfer.progress.lock();
         progress.unfit_bytes = None;
-        if let Some(fetching) = &mut progress.fetching {
-            fetching.is_checking = true;
+        if let Some(fetching) = &mut progress.fetching
+            && fetching.checked.replace(checked).is_none()
+        {
+            fetching.began = Instant::now();
+            let size = bytesize::ByteSize(checked.total_bytes);
+            tracing::info!("checking every row of the state, which reads {size}");
         }
     }
 }
@@ -487,15 +492,18 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_try_that_checks_what_has_arrived_gives_no_time_left() {
+    async fn the_time_left_of_a_check_follows_from_the_check_alone() {
         let home = Home::new();
         let members = begin_try(&home);
         let time_left = || members.transfer.progress().fetching.unwrap().time_left();
         members.note_progress(Index(1), 0);
         members.transfer.progress.lock().fetching.as_mut().unwrap().done_bytes = MIB;
         assert_eq!(time_left(), Some(Duration::ZERO));
-        members.note_checking();
+        members.note_checking(Checked { done_bytes: 0, total_bytes: 4 * MIB });
         assert_eq!(time_left(), None);
+        members.transfer.progress.lock().fetching.as_mut().unwrap().began -= Duration::from_secs(1);
+        members.note_checking(Checked { done_bytes: MIB, total_bytes: 4 * MIB });
+        assert!(time_left() >= Some(Duration::from_secs(3)));
     }
 
     #[test]

@@ -65,7 +65,7 @@ impl Scheduling {
             is_behind: replica.is_far_behind(),
             has_turn,
         });
-        for class in [Class::OldLog, Class::Member] {
+        for class in [Class::OldLog, Class::Member, Class::Proof] {
             scheduler.set_urgency(class, replica.do_writes_await_catch_up().into());
         }
     }

@@ -18,7 +18,7 @@ use super::file::BlobFile;
 use super::list::{BlobList, BlobRecord};
 use super::tally::{Replaced, Sum, Tally, unreplaced_slots};
 use crate::error::StoreError;
-use crate::parallel::fold_in_parallel;
+use crate::pass::Pass;
 use crate::slot::{NO_CHECK, Slot};
 
 /// One further pass compares files that the rows refer to about this often.
@@ -77,8 +77,8 @@ pub(super) enum Difference {
 pub(crate) fn files_add_up_to(
     tally_rows: impl FnOnce(&Tally) -> Result<Tally, StoreError>,
     replaced: Replaced<'_>,
-    list: &BlobList,
-    (disk, path): Place<'_>,
+    (list, (disk, path)): (&BlobList, Place<'_>),
+    pass: &Pass<'_>,
 ) -> Result<bool, StoreError> {
     let rows = tally_rows(&Tally::new(list.records.iter().map(|record| record.last)))?;
     let compare = |all_agree: &mut bool, record: &BlobRecord| {
@@ -87,7 +87,8 @@ pub(crate) fn files_add_up_to(
         *all_agree &= held.has_ids_of(rows.sums()[rows.place_of(record.last)]);
         Ok(())
     };
-    let agreements = fold_in_parallel(&list.records, || true, compare)?;
+    let agreements =
+        pass.run(list.records.iter().map(|it| (it.slots.size, it)), || true, compare)?;
     Ok(!agreements.contains(&false) && rows.sums()[list.records.len()].count == 0)
 }
 

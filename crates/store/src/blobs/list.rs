@@ -104,6 +104,11 @@ impl BlobRecord {
 }
 
 impl BlobList {
+    /// The size of all `.slots` files.
+    pub fn slot_bytes(&self) -> u64 {
+        self.records.iter().map(|it| it.slots.size).sum()
+    }
+
     /// Reads the list in `directory` as it is.
     pub fn read(disk: &dyn Disk, directory: &Path) -> Result<Self, StoreError> {
         let path = directory.join(LIST_FILE);

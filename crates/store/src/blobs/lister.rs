@@ -20,6 +20,9 @@ pub(crate) trait ValueSource: Sync {
     /// Lists the first values among `ids` that are live.
     fn list(&self, ids: &RangeInclusive<ValueId>) -> Result<SlotList, StoreError>;
 
+    /// About how large the live values of the entries after `index` are, with their slots.
+    fn bytes_after(&self, index: Index) -> Result<u64, StoreError>;
+
     /// Fetches the values of `slots`, and passes them to `take` in order. An intact one matches its slot,
     /// if that has a check.
     fn fetch(&self, slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError>;

@@ -130,6 +130,8 @@ impl Mirror {
     ///
     /// Each day's files keep a few bookings among many values that the next day replaces. If each backup linked them
     /// all, it would grow by a day's writes every day. This may take an hour, so it is done before the checkpoint.
+    ///
+    /// It lists no file that is mostly live by the donor's own estimate. At 2 TB all lists take 20 GB.
     pub fn thin_out(
         &self,
         source: &impl ValueSource,
@@ -141,9 +143,15 @@ impl Mirror {
             if std::ptr::eq(it.catalog, self.catalog()) {
                 return Ok(None);
             }
-            lister.skip_through(it.file.first() - 1);
+            let (before, record) = (it.file.first() - 1, it.file.record());
+            let live_bytes =
+                source.bytes_after(before)?.saturating_sub(source.bytes_after(it.last)?);
+            if live_bytes > (record.value_bytes + record.slots.size) / 4 * 3 {
+                return Ok(None);
+            }
+            lister.skip_through(before);
             let live = lister.take_file(it.last, u64::MAX)?.unwrap_or_default();
-            Ok((2 * bytes_of(&live) < it.file.record().value_bytes).then_some(live))
+            Ok((2 * bytes_of(&live) < record.value_bytes).then_some(live))
         };
         let (mut candidates, mut merged) =
             (candidates(self.catalog(), Some(base), last).into_iter(), Vec::new());

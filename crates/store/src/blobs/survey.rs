@@ -13,7 +13,7 @@ use tidemark_scheduler::Class;
 use super::candidate::Candidate;
 use super::tally::{Replaced, Sum, Tally, unreplaced_slots};
 use crate::error::StoreError;
-use crate::parallel::fold_in_parallel;
+use crate::pass::Pass;
 use crate::slot::Slot;
 
 /// The files that may serve for the rows at one index, and what those rows say of them.
@@ -39,6 +39,11 @@ impl<'a> Survey<'a> {
         self.index
     }
 
+    /// The size of the slots that [`Self::compare_with_rows`] reads.
+    pub fn slot_bytes(&self) -> u64 {
+        self.candidates.iter().map(|it| it.file.record().slots.size).sum()
+    }
+
     /// An empty tally with a span for each file, and for each gap between them.
     pub fn tally(&self) -> Tally {
         let ends = self.candidates.iter().flat_map(|it| [it.file.first() - 1, it.last]);
@@ -52,10 +57,11 @@ impl<'a> Survey<'a> {
         &mut self,
         referenced: Tally,
         replaced: Replaced<'a>,
+        pass: &Pass<'_>,
     ) -> Result<(), StoreError> {
         let compare = |vouched: &mut Vec<_>, candidate: &Candidate<'_>| {
             let scheduler = &candidate.catalog.context().config.scheduler;
-            scheduler.take(Class::Member, candidate.file.record().slots.size as usize);
+            scheduler.take(Class::Proof, candidate.file.record().slots.size as usize);
             let place = referenced.place_of(candidate.last);
             let live = unreplaced_slots(&candidate.file, candidate.last, replaced).ok();
             let live = live.filter(|it| is_vouched_for(candidate, it, referenced.sums()[place]));
@@ -63,7 +69,8 @@ impl<'a> Survey<'a> {
             Ok(())
         };
         let mut vouched_bytes = vec![None; referenced.sums().len()];
-        for (place, bytes) in fold_in_parallel(&self.candidates, Vec::new, compare)?.concat() {
+        let files = self.candidates.iter().map(|it| (it.file.record().slots.size, it));
+        for (place, bytes) in pass.run(files, Vec::new, compare)?.concat() {
             vouched_bytes[place] = Some(bytes);
         }
         let listed = referenced.emptied();

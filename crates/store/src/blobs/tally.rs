@@ -55,20 +55,44 @@ impl Sum {
 /// A [`Sum`] for each *span* of entries. The spans follow each other from entry 1 on, and the last has no end.
 #[derive(Clone)]
 pub(crate) struct Tally {
-    /// The last entry of each span but the last.
-    ends: Arc<[Index]>,
+    spans: Arc<Spans>,
     sums: Vec<Sum>,
+}
+
+/// Each of a billion rows looks for its span among 40,000, so a table leaves only a few to search.
+struct Spans {
+    /// The last entry of each span but the last.
+    ends: Vec<Index>,
+    /// For each run of `1 << shift` entries up to the last end, and for the next, how many spans end before it.
+    before_run: Vec<u32>,
+    shift: u32,
+}
+
+impl Spans {
+    fn new(ends: Vec<Index>) -> Self {
+        let last = ends.last().map_or(0, |end| end.0);
+        let shift = (last / (ends.len() as u64 + 1)).max(1).ilog2();
+        let before = |run: u64| ends.partition_point(|end| end.0 >> shift < run) as u32;
+        Self { before_run: (0..=(last >> shift) + 1).map(before).collect(), ends, shift }
+    }
+
+    fn place_of(&self, index: Index) -> usize {
+        let runs = self.before_run.get((index.0 >> self.shift) as usize..).unwrap_or_default();
+        let &[first, next, ..] = runs else { return self.ends.len() };
+        let near = &self.ends[first as usize..next as usize];
+        first as usize + near.partition_point(|end| *end < index)
+    }
 }
 
 impl Tally {
     pub(super) fn new(ends: impl IntoIterator<Item = Index>) -> Self {
-        let ends: Arc<[_]> = ends.into_iter().collect();
-        Self { sums: vec![Sum::default(); ends.len() + 1], ends }
+        let spans = Arc::new(Spans::new(ends.into_iter().collect()));
+        Self { sums: vec![Sum::default(); spans.ends.len() + 1], spans }
     }
 
     /// One with the same spans, and no blobs.
     pub(super) fn emptied(&self) -> Self {
-        Self::new(self.ends.iter().copied())
+        Self { spans: self.spans.clone(), sums: vec![Sum::default(); self.sums.len()] }
     }
 
     /// Adds tallies that have the same spans.
@@ -82,7 +106,7 @@ impl Tally {
 
     /// The place of the span that has this entry.
     pub(super) fn place_of(&self, index: Index) -> usize {
-        self.ends.partition_point(|end| *end < index)
+        self.spans.place_of(index)
     }
 
     pub(super) fn sums(&self) -> &[Sum] {
@@ -91,8 +115,9 @@ impl Tally {
 
     /// The entries of each span but the last.
     pub(super) fn spans(&self) -> impl Iterator<Item = RangeInclusive<Index>> {
-        let firsts = std::iter::once(Index(1)).chain(self.ends.iter().map(|end| *end + 1));
-        firsts.zip(self.ends.iter()).map(|(first, last)| first..=*last)
+        let ends = &self.spans.ends;
+        let firsts = std::iter::once(Index(1)).chain(ends.iter().map(|end| *end + 1));
+        firsts.zip(ends).map(|(first, last)| first..=*last)
     }
 }
 
@@ -119,4 +144,20 @@ pub(super) fn unreplaced_slots(
         replaced.peek() != Some(&slot.id)
     });
     Ok(slots)
+}
+
+#[test]
+fn the_table_finds_the_same_span_as_a_search_of_all() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..2000 {
+        let bits_max = rng.u32(1..62);
+        let draw = |rng: &mut fastrand::Rng| Index(rng.u64(..) >> (64 - rng.u32(1..=bits_max)));
+        let mut ends: Vec<_> = (0..rng.usize(..40)).map(|_| draw(&mut rng)).collect();
+        ends.sort_unstable();
+        let tally = Tally::new(ends.clone());
+        let near = ends.iter().flat_map(|end| [end.0.saturating_sub(1), end.0, end.0 + 1]);
+        for index in near.chain([0, u64::MAX, draw(&mut rng).0]).map(Index) {
+            assert_eq!(tally.place_of(index), ends.partition_point(|end| *end < index));
+        }
+    }
 }

@@ -104,7 +104,7 @@ impl Store {
     fn pace(&self, unpaid: &mut usize, bytes: usize) {
         *unpaid += bytes;
         if *unpaid >= PAGE_BYTES {
-            self.factory.context.config.scheduler.take(Class::Member, std::mem::take(unpaid));
+            self.factory.context.config.scheduler.take(Class::Proof, std::mem::take(unpaid));
         }
     }
 }

@@ -15,8 +15,8 @@ use super::checkpoint::back_up;
 use super::{History, Serial, files, files_named, flip, open, put, remove_hashes_from_rows};
 use crate::files::checksum::crc32c;
 use crate::{
-    Backup, Donors, FetchPlan, FileInfo, ReadableState, StateReply, StateRequest, Store,
-    StoreError, ValueRequest, replace_state,
+    Backup, Donors, FetchPlan, FileInfo, Holding, ReadableState, StateReply, StateRequest, Store,
+    StoreError, ValueReply, ValueRequest, replace_state,
 };
 
 /// A store whose answers are replaced by those of a function.
@@ -435,6 +435,26 @@ fn next_backup(
     }
     store.apply(&model.log[stored..]).unwrap();
     (Store::back_up(store, FetchPlan::default(), Some(base), work.path()).unwrap(), work)
+}
+
+#[test]
+fn a_backup_lists_the_values_of_a_base_that_is_still_live_only_once() {
+    let (mut model, store, _dir) = filled();
+    let (base, _work) = back_up(&store);
+    model.run(&put("key007", vec![0; 1000])).unwrap();
+    store.apply(&model.log[100..]).unwrap();
+    let listed = Mutex::new(Vec::new());
+    let donor = Answering(|request: &StateRequest| {
+        let reply = store.answer(request);
+        if let StateReply::Values(ValueReply::Slots(Holding::Intact(list))) = &reply {
+            listed.lock().extend(list.slots.iter().map(|it| it.0.index));
+        }
+        reply
+    });
+    let work = tempfile::tempdir().unwrap();
+    let backup = Store::back_up(&donor, FetchPlan::default(), Some(&base), work.path()).unwrap();
+    assert_eq!(listed.lock().iter().filter(|it| **it <= Index(100)).count(), 99);
+    assert_restores(&backup, &model);
 }
 
 #[test]

@@ -12,14 +12,18 @@
 //!
 //! A cell has 8 bytes, and other numbers are LEB128. Each key leaves out the bytes that it shares with the one before it.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rust_rocksdb::DB;
 use tidemark_log::Index;
 use tidemark_scheduler::{Class, Scheduler};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sketch::sketch;
+use crate::config::StoreConfig;
 use crate::error::StoreError;
 use crate::rows::rocks::Record;
 use crate::rows::rocks::layout::{SHARED_KEYS, decode_row_and_check, split_row_key};
@@ -32,6 +36,8 @@ pub(super) const RECORDS_MAX: usize = 64 << 10;
 const CHANGED_BYTES_MAX: usize = if cfg!(test) { 8 << 10 } else { 1 << 20 };
 /// Earlier releases stored any key that fitted a client's request. This also covers the numbers around it.
 const KEY_BYTES_MAX: usize = 2 << 20;
+/// A donor remembers no reply whose two ends are longer than this.
+const RECENT_KEY_BYTES_MAX: usize = 64 << 10;
 
 /// A range of a checkpoint's records.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,6 +71,43 @@ pub struct Changes {
     pub(super) hash: u64,
 }
 
+/// The rows of a checkpoint.
+pub(super) struct RowDonor {
+    db: DB,
+    /// The hashes of the unchanged rows of the last few replies, with the request for a sketch of each, less its size.
+    /// If keys are deleted all over, a sketch follows every reply, and would otherwise read its rows again.
+    recent: Mutex<VecDeque<(RowRequest, Arc<Vec<u64>>)>>,
+    recent_max: usize,
+}
+
+impl RowDonor {
+    pub fn new(db: DB, config: &StoreConfig) -> Self {
+        let recent_max = config.memory_bytes / 64 / (RECORDS_MAX * size_of::<u64>());
+        Self { db, recent: Mutex::default(), recent_max: recent_max.clamp(8, 32) }
+    }
+
+    pub fn answer(
+        &self,
+        request: &RowRequest,
+        scheduler: &Scheduler,
+    ) -> Result<RowReply, StoreError> {
+        if request.cells > 0 {
+            let wanted = RowRequest { cells: 0, ..request.clone() };
+            let kept = self.recent.lock().iter().find(|it| it.0 == wanted).map(|it| it.1.clone());
+            let read = || request.read(&self.db, scheduler).map(|it| Arc::new(it.1));
+            return Ok(RowReply::Sketch(sketch(&kept.map_or_else(read, Ok)?, request.cells)));
+        }
+        let (changes, unchanged) = request.read(&self.db, scheduler)?;
+        let keys = request.keys.start.clone()..changes.end.clone();
+        if keys.start.len() + keys.end.len() <= RECENT_KEY_BYTES_MAX {
+            let mut recent = self.recent.lock();
+            recent.push_front((RowRequest { keys, ..*request }, Arc::new(unchanged)));
+            recent.truncate(self.recent_max);
+        }
+        Ok(RowReply::Changes(changes))
+    }
+}
+
 impl RowRequest {
     /// Both ends may be the longest of all keys.
     pub(super) const BYTES_MAX: usize = 2 * KEY_BYTES_MAX;
@@ -77,8 +120,8 @@ impl RowRequest {
         xxh3_64_with_seed(value, xxh3_64_with_seed(key, self.checkpoint))
     }
 
-    /// Answers from the records of the checkpoint.
-    pub(super) fn answer(&self, db: &DB, scheduler: &Scheduler) -> Result<RowReply, StoreError> {
+    /// Reads the records of the checkpoint. Also returns the hashes of those that are unchanged.
+    fn read(&self, db: &DB, scheduler: &Scheduler) -> Result<(Changes, Vec<u64>), StoreError> {
         let (mut changes, mut unchanged) = (Changes::default(), Vec::new());
         let (mut read_bytes, mut changed_bytes) = (0, 0);
         changes.end = scan(db, &self.keys, |key, value| {
@@ -103,11 +146,8 @@ impl RowRequest {
         })?;
         changes.hash = changes.hash.wrapping_add(self.hash(&self.keys.start, &changes.end));
         changes.unchanged_count = unchanged.len() as u64;
-        scheduler.take(Class::Member, read_bytes);
-        Ok(match self.cells {
-            0 => RowReply::Changes(changes),
-            cells => RowReply::Sketch(sketch(unchanged, cells)),
-        })
+        scheduler.take(Class::Proof, read_bytes);
+        Ok((changes, unchanged))
     }
 
     fn is_unchanged(&self, key: &[u8], value: &[u8]) -> Option<bool> {
@@ -199,5 +239,46 @@ impl Changes {
             changed.push((key.into(), bytes.split_off(..value_len)?.into()));
         }
         bytes.is_empty().then_some(Self { end, changed, unchanged_count, hash })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::rocks::layout::ROW;
+
+    #[test]
+    fn a_sketch_is_the_same_whether_or_not_its_rows_are_remembered() {
+        let (dir, scheduler) = (tempfile::tempdir().unwrap(), Scheduler::default());
+        let donor = RowDonor::new(DB::open_default(dir.path()).unwrap(), &StoreConfig::small());
+        let key = |number: u8| vec![ROW, number];
+        for number in 0..100 {
+            donor.db.put(key(number), [number, number, 0, 1, 0]).unwrap();
+        }
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..500 {
+            let request = RowRequest {
+                checkpoint: rng.u64(1..3),
+                since: Index(50 * rng.u64(1..3)),
+                keys: key(rng.u8(..2))..key(rng.u8(90..92)),
+                cells: 30 * rng.u64(..3),
+            };
+            let (changes, unchanged) = request.read(&donor.db, &scheduler).unwrap();
+            let expected = match request.cells {
+                0 => RowReply::Changes(changes),
+                cells => RowReply::Sketch(sketch(&unchanged, cells)),
+            };
+            assert_eq!(donor.answer(&request, &scheduler), Ok(expected));
+        }
+
+        let request =
+            RowRequest { checkpoint: 3, since: Index(100), keys: key(0)..key(1), cells: 0 };
+        donor.answer(&request, &scheduler).unwrap();
+        donor.db.delete(key(0)).unwrap();
+        let again = donor.answer(&RowRequest { cells: 30, ..request }, &scheduler);
+        assert!(
+            matches!(again, Ok(RowReply::Sketch(it)) if it.len() == 1),
+            "it has read them again"
+        );
     }
 }

@@ -11,18 +11,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rust_rocksdb::DB;
 use tidemark_disk::RealDisk;
 use tidemark_kv::Progress;
 use tidemark_log::{Index, Position};
 use tidemark_scheduler::Scheduler;
 
-use super::changes::{RowReply, RowRequest};
+use super::changes::{RowDonor, RowReply, RowRequest};
 use super::listing::Listing;
 use super::raw::{self, Source};
 use crate::blobs::BlobStore;
 use crate::config::StoreConfig;
-use crate::database::{Database, DatabaseFactory, open_rows};
+use crate::database::{Database, DatabaseFactory, open_rows_to_scan};
 use crate::error::StoreError;
 use crate::files::checksum::{CheckedFile, FileInfo};
 use crate::files::deleter::FileDeleter;
@@ -34,8 +33,9 @@ use crate::rows::rocks::{link_snapshot, snapshot_progress};
 const CHECKPOINTS_MAX: usize = 8;
 /// A running transfer uses its checkpoint more often than this.
 const IDLE_MAX: Duration = Duration::from_mins(1);
-/// Its rows are read in order, so they need few of the node's file descriptors.
-const OPEN_FILES_MAX: usize = 32;
+/// Its rows are read in order, so they need few of the node's file descriptors: a table of each level for each
+/// request that is under way. It takes an eighth of the state's, within these bounds.
+const OPEN_FILES: (usize, usize) = (32, 256);
 
 struct Checkpoint {
     listing: Listing,
@@ -51,7 +51,7 @@ struct Checkpoint {
 
 /// What a checkpoint has until the first piece of a file is asked for.
 struct Whole {
-    rows: Arc<DB>,
+    rows: Arc<RowDonor>,
     _pin: Pin,
 }
 
@@ -105,10 +105,10 @@ impl Checkpoints {
         let path = self.path(id);
         // Applying goes on meanwhile, so only the files themselves know their position.
         let made = link_snapshot(database.path(), &path).and_then(|files| {
-            let config =
-                StoreConfig { open_files_max: OPEN_FILES_MAX, ..factory.context.config.clone() };
-            let rows = open_rows(&path, &config, &factory.cache)?;
-            Ok((files, snapshot_progress(&rows, &path)?, Arc::new(rows)))
+            let config = &factory.context.config;
+            let open_files_max = (config.open_files_max / 8).clamp(OPEN_FILES.0, OPEN_FILES.1);
+            let rows = open_rows_to_scan(&path, &StoreConfig { open_files_max, ..config.clone() })?;
+            Ok((files, snapshot_progress(&rows, &path)?, Arc::new(RowDonor::new(rows, config))))
         });
         let (files, progress, rows) = made.map_err(|error| {
             drop(self.deleter.delete(&path));
@@ -197,7 +197,7 @@ impl Checkpoints {
     ) -> Option<Result<RowReply, StoreError>> {
         self.note_used(request.checkpoint);
         let rows = self.all.lock().get(&request.checkpoint)?.whole.as_ref()?.rows.clone();
-        Some(request.answer(&rows, scheduler))
+        Some(rows.answer(request, scheduler))
     }
 
     /// The file of a checkpoint that `error` speaks of.

@@ -23,6 +23,7 @@ use crate::blobs::{
 use crate::error::StoreError;
 use crate::files::checksum::{FileInfo, PIECE_BYTES, digest};
 use crate::parallel::in_order;
+use crate::pass::Checked;
 
 /// How many requests for one file are under way at a time, so that neither a round trip nor one end's disk leaves the
 /// other end idle.
@@ -72,9 +73,9 @@ pub trait Donors: Sync {
     /// Is told from time to time whether the copy of the values gains on the writes.
     fn note_gaining(&self, _is_gaining: bool) {}
 
-    /// Is told that the fetch now checks all rows, against the donor's or against the values. That takes
+    /// Is told how far the fetch has checked all rows, against the donor's and against the values. That takes
     /// minutes in a large state, and little arrives meanwhile.
-    fn note_checking(&self) {}
+    fn note_checking(&self, _checked: Checked) {}
 }
 
 /// The donors of one fetch.
@@ -124,7 +125,7 @@ impl<'a> Session<'a> {
     }
 
     pub fn rows(&self, request: &RowRequest) -> Result<RowReply, StoreError> {
-        match self.ask(&StateRequest::Rows(request.clone()))? {
+        match self.window.run(|| self.ask(&StateRequest::Rows(request.clone())))? {
             StateReply::Rows(reply) => Ok(reply),
             _ => Err(unexpected()),
         }
@@ -381,6 +382,10 @@ impl ValueSource for LiveValues<'_> {
         } else {
             StoreError::donor("it cannot list its values")
         })
+    }
+
+    fn bytes_after(&self, index: Index) -> Result<u64, StoreError> {
+        self.session.summary(index, None).map(|it| it.later_bytes)
     }
 
     fn fetch(&self, mut slots: &[Slot], take: TakeValue<'_>) -> Result<(), StoreError> {

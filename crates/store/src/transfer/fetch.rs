@@ -35,7 +35,8 @@ use crate::blobs::{BlobContext, BlobStore, Mirror, Survey, WrittenFiles};
 use crate::database::{DatabaseFactory, ReadOnlyDatabase};
 use crate::error::{At, StoreError};
 use crate::files::durable;
-use crate::rows::rocks::scan::replaced_blobs;
+use crate::pass::Pass;
+use crate::rows::rocks::scan::{replaced_blobs, table_bytes};
 use crate::rows::rocks::{Rocks, link_snapshot, options};
 
 /// Step 1 ends after a round that copies no more than this many full blob files.
@@ -133,9 +134,10 @@ pub(crate) fn fetch(
         if base.is_some() {
             return Ok(listing);
         }
-        donors.note_checking();
         let database = fetch.open_result(&listing, target)?;
-        database.check_rows_have_values()?;
+        let report = |checked| donors.note_checking(checked);
+        let pass = if own.is_some() { Pass::new } else { Pass::of_backup };
+        database.check_rows_have_values(&pass(&factory.context.config, &report))?;
         Ok(Listing { files: database.all_files()?, ..listing })
     });
     drop(fetch);
@@ -255,17 +257,22 @@ impl Fetch<'_> {
         let (session, index) = (&self.session, listing.progress.position.index);
         let BlobContext { config, free_space, .. } = &*self.factory.context;
         session.donors.note_progress(index, 0);
-        session.donors.note_checking();
         let mut survey = self.mirror.survey(self.held.values, index);
         link_snapshot(rows.path(), target)?;
-        let options = options::write_options(config, &self.factory.cache).at(target)?;
+        let mut options =
+            options::write_options(config, &options::scan_cache(config)).at(target)?;
+        options::tune_for_scans(&mut options, target);
         let rocks = Rocks::open(target, options, Box::new(|_| Ok(())))?;
         // A compaction would write second copies of the tables that the old state still has.
         rocks.pause_compactions(!free_space.fits(self.plan.room_for(2 * listing.bytes())));
 
         let base = rocks.snapshot_progress()?.position.index;
+        let report = |checked| session.donors.note_checking(checked);
+        let pass = &Pass::new(config, &report);
+        pass.expect(table_bytes(rocks.db()), survey.slot_bytes());
         let update = Update {
             session,
+            pass,
             rocks: &rocks,
             indexes: base..index,
             config,
@@ -281,7 +288,7 @@ impl Fetch<'_> {
         let garbage = session.keeping_alive(
             || true,
             || {
-                survey.compare_with_rows(referenced, &replaced)?;
+                survey.compare_with_rows(referenced, &replaced, pass)?;
                 self.complete_values(survey, 0, target)
             },
         )?;

@@ -8,7 +8,7 @@
 //!
 //! A sketch only advises. The caller checks the outcome against a sum of the donor's hashes.
 
-use std::collections::HashSet;
+use foldhash::{HashSet, HashSetExt};
 
 /// How many cells a sketch should have, for this many deletions to be found at the first try nine times in ten.
 pub(super) fn cells_for(deleted: u64) -> u64 {
@@ -16,12 +16,12 @@ pub(super) fn cells_for(deleted: u64) -> u64 {
 }
 
 /// The sketch of `hashes`. If it would have as many cells as there are hashes, it is just those.
-pub(super) fn sketch(hashes: Vec<u64>, cell_count: u64) -> Vec<u64> {
+pub(super) fn sketch(hashes: &[u64], cell_count: u64) -> Vec<u64> {
     if cell_count >= hashes.len() as u64 {
-        return hashes;
+        return hashes.to_vec();
     }
     let mut cells = vec![0; cell_count as usize];
-    toggle(&mut cells, &hashes);
+    toggle(&mut cells, hashes);
     cells
 }
 
@@ -51,9 +51,9 @@ fn toggle(cells: &mut [u64], hashes: &[u64]) {
 
 /// One place in each third of the cells, each from bits of its own. There are none among fewer than three cells.
 fn places(hash: u64, cell_count: usize) -> impl Iterator<Item = usize> {
-    let third = cell_count / 3;
+    let third = (cell_count / 3) as u32;
     let place =
-        move |part: usize| part * third + (hash >> (21 * part)) as usize % (1 << 21) % third;
+        move |part: u32| (part * third + (hash >> (21 * part)) as u32 % (1 << 21) % third) as usize;
     (0..if third > 0 { 3 } else { 0 }).map(place)
 }
 
@@ -69,7 +69,7 @@ mod tests {
             for _ in 0..100 {
                 let own: Vec<_> = (0..2000).map(|_| rng.u64(..)).collect();
                 let (gone, kept) = own.split_at(deleted_count);
-                let cells = sketch(kept.to_vec(), cells_for(gone.len() as u64));
+                let cells = sketch(kept, cells_for(gone.len() as u64));
                 assert!(cells.len() <= kept.len());
                 let found = deleted(&own, cells, kept.len() as u64);
                 assert!(found.is_subset(&gone.iter().copied().collect()));

@@ -5,9 +5,9 @@
 //! add up to the donor's hash of that range.* The ranges cover every record that members share, the position
 //! among them. So nothing is assumed of the base. If it is damaged, or of another history, the update fails.
 
-use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
 
+use foldhash::{HashSet, HashSetExt};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 use tidemark_scheduler::Class;
@@ -18,14 +18,15 @@ use super::sketch;
 use crate::blobs::{Slot, Tally};
 use crate::config::StoreConfig;
 use crate::error::StoreError;
-use crate::parallel::fold_in_parallel;
-use crate::rows::rocks::Rocks;
+use crate::pass::Pass;
 use crate::rows::rocks::layout::{Batch, SHARED_KEYS, decode_row_and_check};
-use crate::rows::rocks::scan::{KeyRange, blob_of, scan, split_at_tables};
+use crate::rows::rocks::scan::{KeyRange, Scan, blob_of, scan, split_at_tables};
+use crate::rows::rocks::{Record, Rocks};
 
 /// One try to update a base.
 pub(super) struct Update<'a> {
     pub session: &'a Session<'a>,
+    pub pass: &'a Pass<'a>,
     /// The base, which nobody else has open.
     pub rocks: &'a Rocks,
     /// What the base and the checkpoint have applied.
@@ -59,6 +60,21 @@ impl Buffer {
     fn place_of(&self, key: &[u8]) -> usize {
         self.records.partition_point(|record| self.key(record) < key)
     }
+
+    /// Those of our `own` records that have the key of a `changed` one, and the others. Both lists are in order.
+    fn split<'a>(&self, mut own: &'a [Own], changed: &[Record]) -> (Vec<&'a Own>, Vec<&'a Own>) {
+        let (mut replaced, mut others) = (Vec::new(), Vec::with_capacity(own.len()));
+        for (key, _) in changed {
+            let (before, rest) = own.split_at(own.partition_point(|it| self.key(it) < &key[..]));
+            others.extend(before);
+            own = rest;
+            if own.first().is_some_and(|it| self.key(it) == &key[..]) {
+                replaced.extend(own.split_off_first());
+            }
+        }
+        others.extend(own);
+        (replaced, others)
+    }
 }
 
 impl Update<'_> {
@@ -72,7 +88,7 @@ impl Update<'_> {
         let shared = SHARED_KEYS.start.into()..SHARED_KEYS.end.into();
         let parts = split_at_tables(self.rocks.db(), shared, Vec::new())?;
         let update = |tally: &mut Tally, keys: &KeyRange| self.update_part(keys, tally);
-        let tallies = fold_in_parallel(&parts, || empty.clone(), update)?;
+        let tallies = self.pass.over_rows(&parts, || empty.clone(), update)?;
         self.drop_caches()?;
         self.rocks.flush_and_wait()?;
         Ok(empty.plus(tallies))
@@ -93,9 +109,9 @@ impl Update<'_> {
     fn update_part(&self, keys: &KeyRange, tally: &mut Tally) -> Result<(), StoreError> {
         let (checkpoint, since) = (self.session.checkpoint, self.indexes.start);
         let mut request = RowRequest { checkpoint, since, keys: keys.clone(), cells: 0 };
-        let mut buffer = Buffer::default();
+        let (mut buffer, mut base) = (Buffer::default(), Scan::new(self.rocks.db(), keys));
         while !request.keys.is_empty() {
-            request.keys.end = self.fill(&mut buffer, &request)?;
+            request.keys.end = self.fill(&mut buffer, &mut base, &request)?;
             while !request.keys.is_empty() {
                 request.keys.start = self.update_range(&request, &buffer, tally)?;
             }
@@ -104,13 +120,18 @@ impl Update<'_> {
         Ok(())
     }
 
-    /// Reads the first records among the keys of `request`, and returns where they end.
-    fn fill(&self, buffer: &mut Buffer, request: &RowRequest) -> Result<Vec<u8>, StoreError> {
+    /// Reads the next records of the `base`, which are the first among the keys of `request`. Returns where they end.
+    fn fill(
+        &self,
+        buffer: &mut Buffer,
+        base: &mut Scan<'_>,
+        request: &RowRequest,
+    ) -> Result<Vec<u8>, StoreError> {
         let (Buffer { keys, records }, mut read_bytes) = (buffer, 0);
         let bytes_max = self.config.memtable_bytes() / 16;
         keys.clear();
         records.clear();
-        let end = scan(self.rocks.db(), &request.keys, |key, value| {
+        let end = base.go_on(|key, value| {
             // Half of a reply is left for the donor's new rows, so that most buffers take one request.
             if read_bytes >= bytes_max || records.len() == RECORDS_MAX / 2 {
                 return Ok(ControlFlow::Break(()));
@@ -121,7 +142,7 @@ impl Update<'_> {
             keys.extend_from_slice(key);
             Ok(ControlFlow::Continue(()))
         })?;
-        self.config.scheduler.take(Class::Member, read_bytes);
+        self.config.scheduler.take(Class::Proof, read_bytes);
         Ok(end)
     }
 
@@ -138,15 +159,9 @@ impl Update<'_> {
         };
         let own =
             &buffer.records[buffer.place_of(&request.keys.start)..buffer.place_of(&changes.end)];
-        let mut changed_keys = changes.changed.iter().map(|(key, _)| &key[..]).peekable();
-        let (replaced, unreplaced): (Vec<_>, Vec<_>) = own.iter().partition(|record| {
-            while changed_keys.next_if(|key| *key < buffer.key(record)).is_some() {}
-            changed_keys.peek() == Some(&buffer.key(record))
-        });
-        let deleted = self.find_deleted(request, &changes, &unreplaced)?;
-        let (deleted, kept): (Vec<&Own>, Vec<_>) = unreplaced
-            .into_iter()
-            .partition(|it| !deleted.is_empty() && deleted.contains(&it.hash));
+        let (replaced, mut kept) = buffer.split(own, &changes.changed);
+        let deleted = self.find_deleted(request, &changes, &kept)?;
+        let deleted: Vec<_> = kept.extract_if(.., |it| deleted.contains(&it.hash)).collect();
 
         tally.extend(kept.iter().filter_map(|record| record.blob));
         tally.extend(changes.changed.iter().filter_map(|(key, value)| blob_in(key, value)));

@@ -128,7 +128,7 @@ impl<'a> Search<'a> {
             }
             read_bytes += 2 * (key.len() + value.len());
             if read_bytes >= PAGE_BYTES {
-                self.scheduler.take(Class::Member, std::mem::take(&mut read_bytes));
+                self.scheduler.take(Class::Proof, std::mem::take(&mut read_bytes));
             }
             Ok(ControlFlow::Continue(()))
         })?;

@@ -26,6 +26,7 @@ use crate::blobs::NewBlobs;
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_rows};
 use crate::error::{At, StoreError};
+use crate::pass::Pass;
 use crate::rows::rocks::layout;
 use crate::rows::rocks::layout::{Batch, OTHER_ROW, ROW, row_key};
 use crate::rows::rocks::{Records, Rocks, options};
@@ -62,7 +63,7 @@ pub(super) fn rewrite(
         return Err(StoreError::damaged(state.records().path(), "it does not read the same twice"));
     }
     let database = ReadOnlyDatabase::open((state.context.disk().clone(), target), &config, &cache)?;
-    database.check_rows_have_values().map(|()| version)
+    database.check_rows_have_values(&Pass::unwatched()).map(|()| version)
 }
 
 struct Rewrite<'a> {

@@ -7,6 +7,7 @@ use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ChecksumType, DB, DBCompressionType, Env, LogLevel,
     Options,
 };
+use tidemark_disk::{AlignedBuf, BLOCK, Disk, OpenMode, RealDisk};
 use tidemark_scheduler::Class;
 
 use super::{Cache, file_checksum, filters, long_keys, unwaiting, write_hook};
@@ -91,6 +92,21 @@ pub(crate) fn read_options(config: &StoreConfig, cache: &Cache) -> Options {
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     options
+}
+
+/// The cache of a database that is only scanned. It has the indexes of the tables that are being read.
+pub(crate) fn scan_cache(config: &StoreConfig) -> Cache {
+    Cache::new((config.memory_bytes / 64).clamp(MIB, 16 * MIB))
+}
+
+/// Suits the `options` to a database in `path` whose rows are each read once, and which has a [`scan_cache`].
+pub(crate) fn tune_for_scans(options: &mut Options, path: &Path) {
+    // No block of rows stays in memory, and hashing each record twice takes a quarter of a scan.
+    options.set_block_protection_bytes_per_key(0);
+    // The tables of 2 TB would push everything else out of the page cache.
+    let probe = RealDisk.open(&path.join("CURRENT"), OpenMode::ReadDirect);
+    let probe = probe.and_then(|file| file.read_at(0, &mut AlignedBuf::zeroed(BLOCK)));
+    options.set_use_direct_reads(probe.is_ok());
 }
 
 /// The options of the live database.

@@ -12,6 +12,7 @@ use super::scan::tally_rows;
 use crate::blobs::{Reference, Rows, Stream, Tally, tally_in_turn};
 use crate::error::{At, StoreError};
 use crate::parallel::both;
+use crate::pass::Pass;
 
 /// The records of a database.
 pub(crate) trait Records {
@@ -67,7 +68,7 @@ impl<T: Records + ?Sized> Rows for &T {
 
     fn tally(&self, empty: &Tally, meanwhile: &mut dyn FnMut()) -> Result<Tally, StoreError> {
         match self.as_db() {
-            Some(db) => both(|| tally_rows(db, empty), meanwhile).0,
+            Some(db) => both(|| tally_rows(db, empty, &Pass::unwatched()), meanwhile).0,
             None => tally_in_turn(self.references(), empty).inspect(|_| meanwhile()),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use rust_rocksdb::{DB, ReadOptions};
+use rust_rocksdb::{DB, DBRawIterator, ReadOptions};
 use tidemark_kv::{Row, ValueId};
 use tidemark_log::Index;
 
@@ -12,7 +12,8 @@ use super::layout::{
 };
 use crate::blobs::{Slot, Tally};
 use crate::error::{At, StoreError};
-use crate::parallel::{THREADS_MAX, fold_in_parallel};
+use crate::parallel::THREADS_MAX;
+use crate::pass::Pass;
 
 /// The keys of some records. The end is not one of them.
 pub(crate) type KeyRange = Range<Vec<u8>>;
@@ -21,22 +22,48 @@ pub(crate) type KeyRange = Range<Vec<u8>>;
 pub(crate) fn scan(
     db: &DB,
     keys: &KeyRange,
-    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, StoreError>,
+    visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, StoreError>,
 ) -> Result<Vec<u8>, StoreError> {
-    let mut options = ReadOptions::default();
-    options.set_iterate_upper_bound(keys.end.clone());
-    options.fill_cache(false);
-    let mut records = db.raw_iterator_opt(options);
-    records.seek(&keys.start);
-    while let Some((key, value)) = records.item() {
-        if visit(key, value)?.is_break() {
-            return Ok(key.to_vec());
-        }
-        records.next();
-        tidemark_task::give_way_sometimes();
+    Scan::new(db, keys).go_on(visit)
+}
+
+/// A [`scan`] that can go on where it broke off, with what it has read ahead. It sees no later write.
+pub(crate) struct Scan<'a> {
+    db: &'a DB,
+    end: &'a [u8],
+    records: DBRawIterator<'a>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(db: &'a DB, keys: &'a KeyRange) -> Self {
+        let mut options = ReadOptions::default();
+        options.set_iterate_upper_bound(keys.end.clone());
+        options.fill_cache(false);
+        let mut records = db.raw_iterator_opt(options);
+        records.seek(&keys.start);
+        Self { db, end: &keys.end, records }
     }
-    // A damaged block ends the iteration just as the last record does.
-    records.status().at(db.path()).map(|()| keys.end.clone())
+
+    /// The record at which `visit` breaks is the first of the next call.
+    pub fn go_on(
+        &mut self,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, StoreError>,
+    ) -> Result<Vec<u8>, StoreError> {
+        while let Some((key, value)) = self.records.item() {
+            if visit(key, value)?.is_break() {
+                return Ok(key.to_vec());
+            }
+            self.records.next();
+            tidemark_task::give_way_sometimes();
+        }
+        // A damaged block ends the iteration just as the last record does.
+        self.records.status().at(self.db.path()).map(|()| self.end.to_vec())
+    }
+}
+
+/// The size of all tables.
+pub(crate) fn table_bytes(db: &DB) -> u64 {
+    db.property_int_value("rocksdb.live-sst-files-size").ok().flatten().unwrap_or(0)
 }
 
 /// Cuts `keys` where tables begin, so that each part has about one table's records, and at any `more` keys.
@@ -74,7 +101,7 @@ pub(crate) fn blob_of((Row { meta, value, .. }, check): (Row<'_>, u64)) -> Optio
 }
 
 /// Adds the blobs of all rows to an `empty` tally, on several threads.
-pub(crate) fn tally_rows(db: &DB, empty: &Tally) -> Result<Tally, StoreError> {
+pub(crate) fn tally_rows(db: &DB, empty: &Tally, pass: &Pass<'_>) -> Result<Tally, StoreError> {
     let add_rows = |tally: &mut Tally, keys: &KeyRange| {
         let add_row = |key: &[u8], value: &[u8]| {
             tally.extend(blob_of(decode_row_and_check(key, value).ok_or_else(|| corrupt(db))?));
@@ -87,7 +114,7 @@ pub(crate) fn tally_rows(db: &DB, empty: &Tally) -> Result<Tally, StoreError> {
     let bounds = Counts::bounds_in(&counts, 2 * THREADS_MAX);
     let bounds = bounds.iter().map(|key| [&[ROW], &key[..]].concat()).collect();
     let parts = split_at_tables(db, vec![ROW]..vec![ROW + 1], bounds)?;
-    Ok(empty.plus(fold_in_parallel(&parts, || empty.clone(), add_rows)?))
+    Ok(empty.plus(pass.over_rows(&parts, || empty.clone(), add_rows)?))
 }
 
 pub(crate) fn corrupt(db: &DB) -> StoreError {

@@ -400,6 +400,7 @@ struct Traffic {
     is_gaining: Vec<bool>,
     /// The `bytes` that it had when it began its check.
     checked_bytes: Option<u64>,
+    checks: Vec<crate::Checked>,
 }
 
 impl Traffic {
@@ -477,8 +478,9 @@ impl Donors for Wire<'_> {
         self.traffic.lock().is_gaining.push(is_gaining);
     }
 
-    fn note_checking(&self) {
+    fn note_checking(&self, checked: crate::Checked) {
         let mut traffic = self.traffic.lock();
+        traffic.checks.push(checked);
         traffic.checked_bytes = Some(traffic.bytes);
     }
 

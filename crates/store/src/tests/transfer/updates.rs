@@ -96,6 +96,18 @@ fn no_old_value_is_listed_and_the_replaced_ones_become_garbage() {
 }
 
 #[test]
+fn a_return_and_a_copy_report_their_checks_from_nothing_to_all() {
+    let cluster = with_many_keys(200);
+    put_keys(&cluster, (0..KEYS).step_by(100), 200);
+    for sent in [update(&cluster), cluster.install(2, &cluster.wire(&[1]))] {
+        let (first, last) = (sent.checks[0], sent.checks[sent.checks.len() - 1]);
+        assert_eq!((first.done_bytes, last.done_bytes), (0, first.total_bytes));
+        assert!(first.total_bytes > (KEYS * crate::slot::SLOT_BYTES) as u64);
+        assert!(sent.checks.len() > 3 && sent.checks.is_sorted_by_key(|it| it.done_bytes));
+    }
+}
+
+#[test]
 fn random_requests_leave_the_same_records_as_the_donors() {
     for seed in 0..20 {
         let (cluster, mut requests) = (Cluster::new(seed), Requests::new(seed));
