@@ -2,6 +2,8 @@
 
 use std::iter::{Flatten, repeat_with};
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{IntoIter, sync_channel};
 
 const EXTENT_BYTES: usize = 64 << 10;
@@ -29,22 +31,29 @@ pub(super) struct Image {
     /// These are used again before any fresh one, so memory follows the peak of the disk's use.
     discarded: Vec<Extent>,
     fresh: Flatten<IntoIter<Vec<Extent>>>,
+    /// How many fresh ones have been made and not taken.
+    stock: Arc<AtomicUsize>,
 }
 
 impl Image {
     pub(super) fn new(bytes: u64) -> Self {
         let (supply, fresh) = sync_channel(FRESH_EXTENTS / EXTENTS_PER_BATCH);
         // They are filled with ones, because the allocator would not touch pages of zeroes.
-        let extent = || {
-            // A real disk takes no core from a node.
-            std::thread::yield_now();
+        let stock = Arc::new(AtomicUsize::new(0));
+        let supplied = Arc::clone(&stock);
+        let extent = move || {
+            // A real disk takes no core from a node. But neither does it slow down when the cores are busy, and each
+            // yield can then cost a time slice.
+            if supplied.fetch_add(1, Relaxed) > FRESH_EXTENTS / 2 {
+                std::thread::yield_now();
+            }
             vec![1; EXTENT_BYTES].into()
         };
-        let batch = move || repeat_with(extent).take(EXTENTS_PER_BATCH).collect();
+        let batch = move || repeat_with(&extent).take(EXTENTS_PER_BATCH).collect();
         std::thread::spawn(move || while supply.send(batch()).is_ok() {});
         let fresh = fresh.into_iter().flatten();
         let extents = (0..bytes).step_by(EXTENT_BYTES).map(|_| None).collect();
-        Self { extents, discarded: Vec::new(), fresh }
+        Self { extents, discarded: Vec::new(), fresh, stock }
     }
 }
 
@@ -63,8 +72,11 @@ impl Contents for Image {
     fn write(&mut self, offset: u64, mut bytes: &[u8]) {
         for (number, part) in parts(offset, bytes.len(), EXTENT_BYTES) {
             let extent = self.extents[number].get_or_insert_with(|| {
-                let fresh = || self.fresh.next().expect("the supply does not end");
-                let mut extent = self.discarded.pop().unwrap_or_else(fresh);
+                let mut extent = self.discarded.pop().unwrap_or_else(|| {
+                    let fresh = self.fresh.next().expect("the supply does not end");
+                    self.stock.fetch_sub(1, Relaxed);
+                    fresh
+                });
                 extent[..part.start].fill(0);
                 extent[part.end..].fill(0);
                 extent
