@@ -225,6 +225,7 @@ the next number.
 | 491 | [A lease that has lapsed stops the log](decisions/491-a-lapsed-lease-stops-the-log.md) | A frozen original stops when it wakes. |
 | 492 | [Catch-up reads run three pieces ahead](decisions/492-catch-up-reads.md) | 480 became 1,070 MB/s. Near the disk's limit, appends suffer. |
 | 493 | [What a group's append costs](decisions/493-what-a-groups-append-costs.md) | Batches reach twice raft-engine's rate. Single calls only match it. |
+| 580 | [The last three rows](decisions/580-the-last-three-rows.md) | Members tell each other how far they have met. A relaxed leader reports its unshared proposals. A seed counts from 1970 only when told. |
 | 390 | [Under the adapters, a member sits out a lease](decisions/390-the-adapters-sit-out-a-lease.md) | One rule replaces announced moves, probation and the questions to learners. |
 | 391 | [An accepted loss waits for the old members](decisions/391-an-accepted-loss-waits-for-the-old-members.md) | Only the operator can say that one is dead. |
 | 392 | [The adapters compare histories](decisions/392-the-adapters-compare-histories.md) | The last holder of an entry stops, and keeps it. |

@@ -406,6 +406,7 @@ impl Preview {
                 f,
                 "It no longer says which cluster it was of, so a node of ANY cluster halts if it finds the new one at a member's address."
             )?;
+            writeln!(f, "{}", tidemark_server::seed::clock::COUNTS_FROM_1970)?;
         }
         if !lost_values.is_empty() {
             writeln!(

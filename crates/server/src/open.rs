@@ -16,7 +16,7 @@ use crate::config::Config;
 use crate::error::NodeError;
 use crate::event::{Event, Inbox};
 use crate::machine_record::Recollection;
-use crate::seed::{LogFiles, name_unnamed_seed, raise_old_seed};
+use crate::seed::{LogFiles, complete_seed, name_unnamed_seed};
 
 /// A restore to a time may lack the writes of this much before it.
 const TIME_MARK_INTERVAL: Duration = Duration::from_millis(100);
@@ -129,7 +129,7 @@ impl LogDirectory for DataDirectory<'_> {
         let mut found = found?;
         crate::lost_tail::attach(&mut found);
         name_unnamed_seed(&mut found, self.config.for_replica(0).name);
-        raise_old_seed(&mut found);
+        complete_seed(&mut found, self.config.count_from_1970);
         Ok(found)
     }
 

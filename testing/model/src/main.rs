@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use tidemark_model::{
-    Search, copies, disks, machines, recovery, restores, skips, upgrades, witnesses,
+    Search, copies, disks, machines, meetings, recovery, restores, skips, upgrades, witnesses,
 };
 
 fn main() -> ExitCode {
@@ -23,6 +23,7 @@ fn main() -> ExitCode {
         run.expect_safe(&format!("copies: {scenario:?}"), || copies::search(scenario, None));
     }
     run.expect_safe("machines", || machines::search(None));
+    run.expect_safe("meetings", || meetings::search(None));
     for scenario in [skips::Scenario::QUICK].into_iter().chain(skips::Scenario::LONG) {
         run.expect_safe(&format!("skips: {scenario:?}"), || skips::search(scenario, None));
     }

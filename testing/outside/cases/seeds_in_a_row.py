@@ -60,6 +60,7 @@ def seeds_in_a_row(rig: Rig, is_old: bool = False, created_on_day: int = 0) -> s
         rig.binary = binary
         for n in nodes:
             n.wrapper = []
+            n.flags["count_from_1970"] = "true" if created_on_day > 6 else None
         make_seed(rig, nodes, None if source is None else backups[source])
         begin(rig, nodes)
         if len(insist(serving(nodes)[0].etcd.get, "slot/").rows()) < len(sales):
@@ -69,7 +70,7 @@ def seeds_in_a_row(rig: Rig, is_old: bool = False, created_on_day: int = 0) -> s
     for number, (program, disks) in enumerate(majorities):
         for n, disk in zip(nodes[1:], disks, strict=True):
             n.swap_disk(disk)
-            n.binary = program
+            n.binary, n.flags["count_from_1970"] = program, None
             n.start()
         for n in nodes[1:]:
             require(until(lambda n=n: "replaced by a recovered one" in n.http("/readyz")[1], 40), f"cluster {number}: {n.says()}")
@@ -80,9 +81,11 @@ def seeds_in_a_row(rig: Rig, is_old: bool = False, created_on_day: int = 0) -> s
 
 @case("second-restore-begins-below-the-first", is_machine_new=False)
 @case("second-restore-on-a-new-machine-begins-below-the-first", is_machine_new=True)
-def second_restore(rig: Rig, is_machine_new: bool) -> str:
+@case("second-restore-forgets-to-count-from-1970", is_machine_new=True, is_forgotten=True)
+def second_restore(rig: Rig, is_machine_new: bool, is_forgotten: bool = False) -> str:
     """A cluster is created under a clock that is 30 days ahead (disarmed: right). Its backup is restored at once, and again
-    40 days later. The second successor must report the first one's sales as lost."""
+    40 days later. The first seed must not start until the operator has it count from 1970. Its machine remembers that, and on a new one
+    the operator must. The second successor must report the first one's sales as lost."""
     [n] = rig.nodes(1)
     set_clock(rig, n, 30 * DAY * rig.armed)
     sell(rig.boot([n])[0], 20)
@@ -92,7 +95,13 @@ def second_restore(rig: Rig, is_machine_new: bool) -> str:
         if is_machine_new:
             [n] = rig.nodes(1)
         set_clock(rig, n, day * DAY)
-        control(rig.restore(n, backup) and rig.complete(n), n.says)
+        control(rig.restore(n, backup), n.says)
+        if day == 0 and rig.armed:
+            n.start()
+            require(until(n.exited, 20) and "--count-from-1970" in n.log.read_text(), f"the seed does not ask: {n.says()}")
+        is_given = rig.armed and (day == 0 or (is_machine_new and not is_forgotten))
+        n.flags["count_from_1970"] = "true" if is_given else None
+        control(rig.complete(n), n.says)
         revisions = revisions or sell_to_bob(n)
     hidden = lost_but_unreported(n, revisions)
     require(not hidden, f"{len(hidden)} lost sales are not reported")

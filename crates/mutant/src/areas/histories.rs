@@ -29,6 +29,8 @@ macro_rules! histories {
             KeepProposalsAfterLostTime,
             /// A relaxed leader wins an election in doubt with proposals that only it holds.
             KeepUnsharedProposals,
+            /// A relaxed leader that keeps such proposals reports a loss only after them.
+            ReportLossAfterProposals,
             /// Followers that have all lost power go on following their relaxed leader.
             FollowAlone,
             /// Such a leader does a write again whose entry it has given up.
@@ -67,8 +69,10 @@ macro_rules! histories {
             SaveOpeningsLate,
             /// A node whose log is empty keeps no hash of its base.
             ForgetHashOfBase,
-            /// No hash outlasts its entry, except in the state.
+            /// No hash outlasts its entry, except in the state, and no meeting is remembered.
             KeepNoRoundSamples,
+            /// A member that is behind the log takes the state of a leader that has forgotten their last meeting.
+            KeepNoMeetings,
             /// A node takes a checkpoint from a majority that has led the term of its last commit a second time.
             TrustRepeatedTerm,
             /// A rebooted node serves from its own state once it has caught up with any leader.

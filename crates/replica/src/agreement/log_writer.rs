@@ -178,6 +178,7 @@ impl LogWriter {
             Notice::Synced { ticket } => cx.durability.handle_synced(ticket),
             Notice::Durable { ticket } => {
                 cx.durability.handle_durable(ticket);
+                cx.saved_meetings.handle_durable(ticket);
                 if cx.saved_starts.handle_durable(ticket, &cx.identity) {
                     cx.request_save(Urgency::Prompt);
                 }
@@ -223,6 +224,7 @@ impl LogWriter {
             cx.durability.save(meta, &mut cx.actions)
         };
         cx.saved_starts.note_save(ticket, &cx.identity);
+        cx.saved_meetings.note_save(ticket, &cx.identity.meetings);
         ticket
     }
 

@@ -23,6 +23,7 @@ pub(crate) fn adopt(cx: &mut Context, membership: Membership) {
 
     cx.identity.witnessed.retain(|disk, _| membership.member(*disk).is_some());
     cx.identity.clocks.keep_only(&membership);
+    cx.identity.meetings.keep_only(&membership);
     cx.note_losses(&membership.losses);
     let previous = std::mem::replace(&mut cx.identity.membership, membership);
     cx.identity.known_names = trust::known_names(cx);

@@ -76,6 +76,10 @@ pub enum InitError {
          time of day, so set both clocks right"
     )]
     ClocksDisagree { behind: Name, ahead: Name, seconds: u64 },
+    #[error(
+        "the clock of {0} is days behind the one at which the seed's cluster was created. Set it right"
+    )]
+    ClockTooEarly(Name),
     #[error("no answer from {}", .0.join(", "))]
     Missing(Vec<Name>),
     #[error("{0} was started with other names in --initial-cluster")]
@@ -263,6 +267,9 @@ fn check_may_be_empty(cx: &Context, request: InitRequest) -> Result<(), InitErro
 /// would end before the other's sales. To go by the latest clock alone would do that to the next one.
 fn check_clocks(cx: &Context) -> Result<(), InitError> {
     mutant!(IgnoreClocks => return Ok(()));
+    if cx.identity.seed.as_ref().is_some_and(|it| it.is_too_early(cx.time_of_day)) {
+        return Err(InitError::ClockTooEarly(cx.config.name.clone()));
+    }
     match clocks(cx).min().zip(clocks(cx).max()) {
         Some(((earliest, behind), (latest, ahead)))
             if latest - earliest > CLOCK_SKEW_MICROS_MAX =>
@@ -332,7 +339,7 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
     let times = || clocks(cx).map(|(micros, _)| micros);
     let latest = times().fold(request.unused_index.0, u64::max);
     let epoch = match seed {
-        Some(seed) => seed.epoch_at(latest, cx.config.record.as_ref()),
+        Some(seed) => seed.epoch_on(cx.config.record.as_ref()),
         None if version >= ClusterVersion::THIRD => first_epoch(times().fold(latest, u64::min)),
         None => 0,
     };

@@ -20,6 +20,7 @@ use crate::saved::hashes::Sample;
 use crate::saved::identity::Identity;
 use crate::saved::loss::Losses;
 use crate::saved::lost_time::{self, Reading};
+use crate::saved::meetings::SavedMeetings;
 use crate::saved::membership::{Member, Membership};
 
 /// How soon a change to the [`Identity`] must be saved, from least to most urgent.
@@ -56,6 +57,7 @@ pub(crate) struct Context {
     pub lacks_version: bool,
     requested_save: Option<Urgency>,
     pub saved_starts: SavedStarts,
+    pub saved_meetings: SavedMeetings,
 }
 
 impl Context {
@@ -75,6 +77,7 @@ impl Context {
             lacks_version: false,
             requested_save: None,
             saved_starts,
+            saved_meetings: SavedMeetings::new(&identity.meetings),
             now: 0,
             membership_since: 0,
             is_membership_saved: true,

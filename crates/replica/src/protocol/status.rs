@@ -58,6 +58,8 @@ pub(crate) struct PeerStatus {
     pub echo: Option<Stamp>,
     /// How far along the sender has seen the disk of `echo`.
     pub witnessed: Option<DurableProgress>,
+    /// That disk's commit at their last saved [meeting](crate::saved::meetings), or zero.
+    pub met_at: Index,
 
     /// The latest cluster version that the sender's build has.
     pub newest_version: ClusterVersion,
@@ -141,6 +143,7 @@ impl PeerStatus {
             stamp: Stamp { disk, process: 0, tick: 0 },
             echo: None,
             witnessed: None,
+            met_at: Index(0),
             newest_version: ClusterVersion::NEWEST,
             mode,
             peer_address: String::new(),

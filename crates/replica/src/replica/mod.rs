@@ -297,6 +297,9 @@ impl Replica {
         }
         self.election.explain_candidacy(&self.cx);
         if leads && self.leadership.is_none() {
+            if self.election.won_in_doubt() {
+                self.report_unshared_proposals();
+            }
             let leadership = Leadership::begin(&mut self.cx, self.election.won_in_doubt());
             let opening = Position { term, index: leadership.opening() };
             self.target = Some(CatchUpTarget::new(term, opening));

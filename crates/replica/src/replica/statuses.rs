@@ -1,6 +1,6 @@
 //! Sends this node's status, and routes what the statuses of its peers show.
 
-use tidemark_log::Position;
+use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
 
 use super::Replica;
@@ -14,6 +14,7 @@ use crate::safety::{history_exchange, rollback, trust};
 use crate::saved::doubt::CatchUpTarget;
 use crate::saved::hashes::Sample;
 use crate::saved::lost_time::{Drift, Finding, Reading};
+use crate::saved::meetings::Memory;
 use crate::{Action, DiskId, Halt, InitRequest, Membership, Message, Name, Rejoin};
 
 impl Replica {
@@ -57,6 +58,7 @@ impl Replica {
             stamp: Stamp { disk: cx.disk(), process: rollback.process(), tick: cx.now },
             echo,
             witnessed: echo.and_then(|echo| rollback::testimony(cx, echo.disk)),
+            met_at: echo.map_or(Index(0), |echo| cx.saved_meetings.with(echo.disk)),
             newest_version: cx.config.newest_version,
             mode: cx.mode(),
             peer_address: cx.peer_address().to_owned(),
@@ -336,6 +338,7 @@ impl Replica {
         if let Some(position) = fork::find_in(&mut self.cx, status) {
             return self.handle_fork(disk, position);
         }
+        fork::note_meeting(&mut self.cx, status, echoes_this_process);
         let previous = self.cx.membership().member(disk).and_then(|it| self.cx.peers.latest(it));
         let was_verified =
             previous.is_some_and(|it| it.is_verified && it.stamp.process == status.stamp.process);
@@ -380,6 +383,18 @@ impl Replica {
                 "it holds {committed} as committed, and the leader had another entry there"
             );
             return self.handle_contradiction(how);
+        }
+        let meetings = &self.cx.identity.meetings;
+        let memory = meetings.judge(status.stamp.disk, status.progress, status.met_at);
+        match directive.behind.and(Some(memory)) {
+            None | Some(Memory::Kept) => {}
+            Some(Memory::Outdated) => return,
+            Some(Memory::Lost(index)) => {
+                return self.handle_contradiction(format!(
+                    "the leader has forgotten that it saw this node commit index {index}, and its log \
+                     no longer reaches back there"
+                ));
+            }
         }
         // An append compares any other follower, however little the record remembers.
         self.awaits_record =

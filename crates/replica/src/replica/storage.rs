@@ -14,7 +14,7 @@ use crate::safety::fork;
 use crate::safety::{quorum, rollback};
 use crate::saved::doubt;
 use crate::saved::hashes::Sample;
-use crate::{Action, DiskId, Membership, Space, Stall};
+use crate::{Action, DiskId, Loss, Membership, Space, Stall};
 
 /// How long a leader waits before it gives way a second time for the same entry: 30 s by default.
 const GIVE_WAY_AGAIN_TICKS: u64 = 100 * ELECTION_TICKS;
@@ -189,6 +189,23 @@ impl Replica {
             self.gave_up_in = cx.last().term;
             let is_of_our_term = reached.term == self.gave_up_in;
             self.truncate_tail(if is_of_our_term { first.max(reached.index + 1) } else { first });
+        }
+    }
+
+    /// A relaxed leader that wins in doubt with such proposals reports them among the loss.
+    ///
+    /// In the example above, A is restarted before B and C are back, or C's disk is gone. Entry 10 may then be the last copy
+    /// of a synced write, so it stays. Revision 10 names two sales, and only the report can tell the first buyer.
+    pub(super) fn report_unshared_proposals(&mut self) {
+        mutant!(ReportLossAfterProposals => return);
+        let Some(first) = self.first_own_proposal() else { return };
+        let (cx, last) = (&self.cx, self.cx.last());
+        let others = cx.membership().voters().filter(|it| it.disk != cx.disk());
+        let ends = others.filter_map(|it| Some(cx.status_of(it)?.last));
+        let shared = ends.filter(|it| it.term == last.term).map(|it| it.index + 1).max();
+        let from = shared.map_or(first, |it| it.max(first));
+        if from <= last.index {
+            self.cx.note_losses(&Loss { from, through: last.index }.into());
         }
     }
 

@@ -10,6 +10,7 @@
 //! from its own log, so the two sides of a fork never vote for, follow or acknowledge each other.
 //! A node whose entries no other log has any more is compared by [the checkpoint](find_in_checkpoint) that it fetches.
 
+use tidemark_formats::ClusterVersion;
 use tidemark_kv::fork::Evidence;
 use tidemark_kv::link;
 use tidemark_log::{Index, Mode, Position};
@@ -86,6 +87,27 @@ pub(crate) fn keep_round_samples(cx: &mut Context) {
     // A log that is trimmed so soon could lose that entry before a lazy save.
     if kept.missed_before(base).count() > missed {
         cx.request_save(Urgency::Prompt);
+    }
+}
+
+/// Notes a [meeting](crate::saved::meetings) with a member whose status shows no fork.
+pub(crate) fn note_meeting(cx: &mut Context, status: &PeerStatus, is_answer: bool) {
+    mutant!(KeepNoRoundSamples => return);
+    mutant!(KeepNoMeetings => return);
+    let (member, commit) = (status.stamp.disk, status.progress.durable_commit);
+    let membership = cx.membership();
+    if membership.version < ClusterVersion::THIRD || membership.member(member).is_none() {
+        return;
+    }
+    let base = cx.log().base().index;
+    if commit >= base
+        && let Some(earlier) = cx.identity.meetings.see(member, commit)
+    {
+        // The longer it was away, the longer is a fork that the samples would miss.
+        cx.request_save(if earlier < base { Urgency::Prompt } else { Urgency::Lazy });
+    }
+    if is_answer && cx.identity.meetings.hear(member, status.progress, status.met_at) {
+        cx.request_save(Urgency::Lazy);
     }
 }
 

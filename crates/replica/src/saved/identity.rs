@@ -20,6 +20,7 @@ use crate::saved::history::{History, Openings};
 use crate::saved::host::{Host, HostBoot};
 use crate::saved::loss::Losses;
 use crate::saved::lost_time::Clocks;
+use crate::saved::meetings::Meetings;
 use crate::saved::membership::Membership;
 use crate::saved::progress::DurableProgress;
 use crate::saved::round_samples::RoundSamples;
@@ -158,6 +159,9 @@ pub struct Identity {
     /// Hashes of committed entries that may have left its log. Only a strict node keeps them.
     #[serde(default, skip_serializing_if = "RoundSamples::is_empty")]
     pub(crate) round_samples: RoundSamples,
+    /// Where it has last met each other member. It keeps them from cluster version 12 on.
+    #[serde(default, skip_serializing_if = "Meetings::is_empty")]
+    pub(crate) meetings: Meetings,
     /// An entry that it has held as committed. It is saved within a few seconds, and tells the next
     /// start or a recovery which entries are certain.
     #[serde(default)]
@@ -234,6 +238,7 @@ impl Identity {
             openings: Openings::default(),
             base: None,
             round_samples: RoundSamples::default(),
+            meetings: Meetings::default(),
             committed: Position::default(),
             committed_before_gap: None,
             contested_at: None,
@@ -320,6 +325,7 @@ impl Identity {
         }
         self.name = name;
         self.disk = disk;
+        self.meetings.note_new_id();
         self.ever_used = true;
         self.has_joined = false;
     }

@@ -9,6 +9,7 @@
 //! | `identity` | The record that holds the rest |
 //! | `loss` | Where acknowledged writes may have been lost |
 //! | `lost_time` | Whether this machine was restored with its memory |
+//! | `meetings` | Whether the leader has forgotten its last meeting with this disk |
 //! | `membership` | Who the members are |
 //! | `progress` | How far along a node is |
 //! | `record` | What the machine remembers outside the disk |
@@ -23,6 +24,7 @@ pub(crate) mod host;
 pub(crate) mod identity;
 pub(crate) mod loss;
 pub(crate) mod lost_time;
+pub(crate) mod meetings;
 pub(crate) mod membership;
 pub(crate) mod progress;
 pub(crate) mod record;

@@ -85,16 +85,25 @@ impl Seed {
         })
     }
 
-    /// The epoch of a cluster that is made from it at the time `now`, on a machine with this `record`.
+    /// Whether no cluster can be made from it at the time `now`, unless that [counts from 1970](Self::count_from_1970).
     ///
     /// A first cluster is created under a clock that is a year ahead. For that year, its successors could not be put
-    /// in order, and would then begin among its own revisions. So they count from 1970. So does any successor that
-    /// is known to follow such a one, or it would begin lower and its loss would miss that one's writes.
-    pub(crate) fn epoch_at(&self, now: u64, record: Option<&MachineRecord>) -> u64 {
+    /// in order, and would then begin among its own revisions. Only the operator may have one count from 1970 instead,
+    /// since every later one must do so too, or it would begin lower and its loss would miss that one's writes.
+    pub fn is_too_early(&self, now: u64) -> bool {
         let is_of_first_cluster = self.cluster_id == self.root;
-        let is_too_early = now.saturating_sub(self.epoch) < HEAD_START / 2;
+        is_of_first_cluster && self.epoch != 0 && now.saturating_sub(self.epoch) < HEAD_START / 2
+    }
+
+    /// Has its cluster begin at the time of day, which lies above the revisions of any epoch.
+    pub fn count_from_1970(&mut self) {
+        self.epoch = 0;
+    }
+
+    /// The epoch of a cluster that is made from it on a machine with this `record`.
+    pub(crate) fn epoch_on(&self, record: Option<&MachineRecord>) -> u64 {
         let was_dropped = record.is_some_and(|it| it.is_of_successor_without_epoch(self.root));
-        if was_dropped || (is_of_first_cluster && is_too_early) { 0 } else { self.epoch }
+        if was_dropped { 0 } else { self.epoch }
     }
 
     /// Where the new cluster's log begins. Its revisions jump there, so that no revision which a
@@ -219,7 +228,7 @@ mod tests {
 
     /// The lineage of the cluster that is made at the time `now`.
     fn successor(seed: &Seed, now: u64) -> Lineage {
-        let epoch = seed.epoch_at(now, None);
+        let epoch = if seed.is_too_early(now) { 0 } else { seed.epoch };
         seed.lineage(seed.first_position(Index(now - epoch), Term(3)).index, epoch)
     }
 
@@ -253,7 +262,7 @@ mod tests {
         let seed = seed_with(first_epoch(CREATED));
         let epoch_after = |seeded| {
             let last = Membership { seeded, ..context(Mode::Strict, 3).membership().clone() };
-            seed.epoch_at(CREATED + DAY, MachineRecord::of(&last, &"n0".into()).as_ref())
+            seed.epoch_on(MachineRecord::of(&last, &"n0".into()).as_ref())
         };
         let from_1970 = successor(&seed_with(0), CREATED);
         for root in [seed.root, Lineage::UNKNOWN_ROOT] {

@@ -14,6 +14,7 @@ use super::status::{PeerStatus, Reading, Sample};
 use crate::DiskId;
 use crate::protocol::entry::{kind_of, raft_entry};
 use crate::protocol::message::{Body, Content, Message, RaftMessage};
+use crate::protocol::status;
 
 /// No index or term comes near this, so arithmetic on what a peer sent cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
@@ -58,6 +59,8 @@ enum Header {
         clock: Reading,
         sample: Sample,
     },
+    /// A status with its `met_at`, which is zero before cluster version 12.
+    StatusAfterMeeting(Box<PeerStatus>, Index),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,7 +119,11 @@ impl Message {
     pub fn header(&self) -> MessageHeader {
         let (cluster_id, from, opens, to, content, clock, sample) = match &*self.0 {
             Body::Status(status) => {
-                return MessageHeader(Header::Status(PeerStatus::pack(status).into()));
+                let packed = PeerStatus::pack(status).into();
+                return MessageHeader(match status.met_at {
+                    Index(0) => Header::Status(packed),
+                    met_at => Header::StatusAfterMeeting(packed, met_at),
+                });
             }
             Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => (
                 *cluster_id,
@@ -181,6 +188,10 @@ impl Message {
         let (cluster_id, from, opens, to, content, clock, sample) = match header.0 {
             Header::Status(status) => {
                 return Ok(Self::new(Body::Status(Box::new(status.unpack()))));
+            }
+            Header::StatusAfterMeeting(status, met_at) => {
+                let status = status::PeerStatus { met_at, ..status.unpack() };
+                return Ok(Self::new(Body::Status(Box::new(status))));
             }
             Header::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
                 (cluster_id, from, opens, to, content, clock.unpack(), sample.unpack())

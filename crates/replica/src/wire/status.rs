@@ -50,7 +50,7 @@ wire_struct!(pub(super) PeerStatus carries status::PeerStatus {
     samples: Vec<Sample>,
     term_ends: Vec<Position>,
     asks_for_shares: bool,
-});
+} without met_at);
 
 wire_struct!(Stamp carries status::Stamp { disk: DiskId, process: u64, tick: u64 });
 

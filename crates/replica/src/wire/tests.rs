@@ -38,6 +38,13 @@ fn a_status_keeps_its_bytes() {
 }
 
 #[test]
+fn a_status_with_a_meeting_has_a_variant_of_its_own() {
+    let status = STATUS.trim().split_once(':').unwrap().1.strip_suffix('}').unwrap();
+    let hex = include_str!("samples/status.hex").strip_prefix("00").unwrap();
+    assert_sent_as(&format!(r#"{{"StatusAfterMeeting": [{status}, 9]}}"#), &format!("02{hex}09"));
+}
+
+#[test]
 fn a_secret_travels_beside_any_former_seats() {
     for secret in [None, Some(crate::Secret([0; 16])), Some(crate::Secret([0xab; 16]))] {
         for former_seats in [vec![], vec![("secret".into(), "abc:1".to_owned())]] {

@@ -42,6 +42,7 @@ pub const ARCHIVE_WORK: &str = "archive.tmp";
 
 /// Everything that a node is told from outside. [`Settings`] describes each field to operators.
 #[derive(Clone, Debug)]
+#[expect(clippy::struct_excessive_bools, reason = "they are independent settings")]
 pub struct Config {
     /// This member's name. It is in `initial_cluster`.
     pub name: String,
@@ -61,6 +62,8 @@ pub struct Config {
     pub initial_cluster: Vec<InitialMember>,
     /// This member was added to a running cluster, and must never bootstrap one.
     pub join: bool,
+    /// If this disk is a seed, its cluster's revisions begin at the time of day.
+    pub count_from_1970: bool,
     /// The cluster's durability mode.
     pub durability: Durability,
     /// The size of one log segment.
@@ -236,6 +239,7 @@ impl Config {
             advertise_client,
             initial_cluster,
             join: given.join.unwrap_or(false),
+            count_from_1970: given.count_from_1970.unwrap_or(false),
             durability: given.durability.unwrap_or_default(),
             segment_bytes: bytes(given.segment_size, segment_bytes),
             log_retain_bytes: bytes(given.log_retain, 4 * GIB),

@@ -52,6 +52,13 @@ pub struct Settings {
     #[arg(long, env = "TIDEMARK_JOIN", num_args = 0..=1, default_missing_value = "true")]
     #[arg(require_equals = true, value_name = "BOOL", value_parser = BoolishValueParser::new())]
     pub join: Option<bool>,
+    // This is off by default, because revisions then have 16 digits, which Lua clients cannot send
+    // back. It lets a seed begin above every earlier recovery. Turn it on when a seed or the runbook
+    // asks for it. See journal/decisions/580-the-last-three-rows.md.
+    /// For a seed: begin the new cluster's revisions at the microseconds since 1970
+    #[arg(long, env = "TIDEMARK_COUNT_FROM_1970", num_args = 0..=1, default_missing_value = "true")]
+    #[arg(require_equals = true, value_name = "BOOL", value_parser = BoolishValueParser::new())]
+    pub count_from_1970: Option<bool>,
     // `relaxed` is off by default, because a power cut on a majority can then lose acknowledged
     // writes. It saves the wait for the fsyncs: at 40,000 writes/s, an early build's median write
     // took 2.13 ms against 3.84 ms. The gain has not been measured since strict writes began to
@@ -236,7 +243,7 @@ impl Settings {
         }
         Ok(either!(
             config name data_dir runtime_dir listen_client listen_peer listen_http advertise_client
-            initial_cluster join durability segment_size log_retain memory_limit election_timeout
+            initial_cluster join count_from_1970 durability segment_size log_retain memory_limit election_timeout
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level trace_writes receiver_rate disk_reserve
             buffer_memory insecure auto_compaction_retention history_retention slow_request_time

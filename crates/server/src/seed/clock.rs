@@ -6,23 +6,41 @@
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tidemark_replica::Identity;
+use tidemark_replica::{Identity, Lineage};
 
 use super::refused;
 use crate::error::NodeError;
 
 /// From 1970 to 2026, before which no build of this program existed. A constant keeps builds reproducible.
 const BEFORE_ANY_BUILD: Duration = Duration::from_hours(20_454 * 24);
+/// What the operator must know of a seed that no longer says which cluster it was of.
+pub const COUNTS_FROM_1970: &str = "The new cluster's revisions count from 1970. IF YOU LATER RECOVER \
+    AGAIN from the old cluster's disks or backups, start that seed with --count-from-1970.";
 /// An archive that stores no time zone can move a file's date by up to this much.
 const DATE_ERROR_MAX: Duration = Duration::from_hours(26);
 
-/// A seed that has yet to begin its cluster does not start before 2026. `init` compares the others' clocks with its.
+/// A seed that has yet to begin its cluster does not start before 2026, or long before its first cluster was created.
+/// `init` compares the others' clocks with its.
 pub(crate) fn check_at_start(identity: &Identity, now: SystemTime) -> Result<(), NodeError> {
-    if identity.seed.is_some() && identity.mode().is_none() && now < UNIX_EPOCH + BEFORE_ANY_BUILD {
+    let Some(seed) = identity.seed.as_ref().filter(|_| identity.mode().is_none()) else {
+        return Ok(());
+    };
+    let now = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+    if now < BEFORE_ANY_BUILD {
         return Err(refused(
             "this machine's clock shows a year before 2026. The revisions of a recovered cluster begin at \
              the time of day, so set the clock right, and start this seed again",
         ));
+    }
+    if seed.is_too_early(now.as_micros() as u64) {
+        return Err(refused(
+            "this machine's clock is over 5 days behind the one at which this seed's cluster was created. \
+             Set it right. If it is right, start this seed with --count-from-1970, and FROM THEN ON EVERY \
+             SEED that is made from that cluster's disks or backups",
+        ));
+    }
+    if seed.root == Lineage::UNKNOWN_ROOT {
+        tracing::warn!("{COUNTS_FROM_1970}");
     }
     Ok(())
 }

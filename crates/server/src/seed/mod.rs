@@ -40,14 +40,18 @@ pub(crate) fn name_unnamed_seed(found: &mut Found, name: Name) {
     }
 }
 
-/// A seed that an earlier program has made gets the version of this one's seeds, as its node starts.
-pub(crate) fn raise_old_seed(found: &mut Found) {
+/// As its node starts, a seed takes the operator's word on its revisions. One that an earlier program has made gets
+/// the version of this one's seeds.
+pub(crate) fn complete_seed(found: &mut Found, counts_from_1970: bool) {
     if let Ok(Some(mut identity)) = identity_in(found)
         && identity.mode().is_none()
         && let Some(seed) = &mut identity.seed
-        && seed.version < ClusterVersion::NEWEST
+        && (seed.version < ClusterVersion::NEWEST || counts_from_1970)
     {
-        seed.version = ClusterVersion::NEWEST;
+        seed.version = seed.version.max(ClusterVersion::NEWEST);
+        if counts_from_1970 {
+            seed.count_from_1970();
+        }
         found.meta.host = identity.encode();
     }
 }

@@ -60,6 +60,13 @@ impl Watcher {
         self.limit = limit;
     }
 
+    /// The client wants only later events, since the checks are about to forget these.
+    #[cfg(test)]
+    pub fn skip_through(&mut self, revision: Index) {
+        self.close();
+        self.next = [revision + 1; SCOPES.len()];
+    }
+
     pub fn has_received(&self, revision: Index) -> bool {
         self.next.iter().all(|next| *next > revision)
     }

@@ -91,12 +91,15 @@ fn keeps_its_data(twist: Twist, mutant: Option<Mutant>) -> Checked<bool> {
     Ok(sets_aside(world))
 }
 
+/// Each rule must do by itself, although the leader has also forgotten its last meeting with the witness.
 fn keeps_its_data_unless(mutant: Mutant, twist: Twist) {
-    assert!(keeps_its_data(twist, None).unwrap());
-    if tidemark_mutant::ENABLED {
-        assert!(!keeps_its_data(twist, Some(mutant)).unwrap());
-        CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
-    }
+    tidemark_mutant::beside(Mutant::KeepNoMeetings, || {
+        assert!(keeps_its_data(twist, None).unwrap());
+        if tidemark_mutant::ENABLED {
+            assert!(!keeps_its_data(twist, Some(mutant)).unwrap());
+            CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
+        }
+    });
 }
 
 #[test]
@@ -107,6 +110,12 @@ pub fn a_relaxed_witness_keeps_its_data_although_the_others_have_trimmed_their_l
 #[test]
 pub fn a_relaxed_witness_keeps_its_data_although_it_crashed_soon_after_the_election() {
     keeps_its_data_unless(Mutant::SaveCommitTermLate, Twist::EarlyCrash);
+}
+
+#[test]
+fn a_relaxed_witness_keeps_its_data_by_the_forgotten_meeting_alone() {
+    let mutant = tidemark_mutant::ENABLED.then_some(Mutant::NoOpeningsIfRelaxed);
+    assert!(keeps_its_data(Twist::None, mutant).unwrap());
 }
 
 /// Only the log has the lost writes when the power fails.

@@ -213,6 +213,35 @@ pub fn a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_
     catches(Mutant::FollowAlone, Promise::Linearizability, &lazy(3), |world| run(world, false));
 }
 
+/// It cannot tell its new entries from the last copies of synced writes, so it keeps them.
+#[test]
+pub fn a_restored_relaxed_leader_that_was_restarted_reports_the_revisions_that_it_has_reused() {
+    catches(Mutant::ReportLossAfterProposals, Promise::Voids, &lazy(3), |world| {
+        world.may_fork_spread = true;
+        let (all @ [leader, others @ ..], mut images) = world.rest_and_take_images::<3>()?;
+        let snapshot = world.history.last_committed();
+        world.write(leader, 1)?;
+        let sold = world.history.last_committed();
+        world.switch_off(&all)?;
+        world.isolate(&[leader]);
+        world.restart(&others, Stop::PowerLoss, &[])?;
+        if others.iter().any(|it| world.last(*it) >= sold) {
+            return Ok(());
+        }
+        world.history.forget_after(snapshot);
+        world.calls.forget_revisions();
+        restore_leader_and_write(world, leader, &mut images)?;
+        world.run_for(2 * TICK)?;
+        world.restart(&[leader], Stop::Kill, &[])?;
+        world.isolate_only(&[]);
+        world.run_for(2 * A_WHILE)?;
+        let is_reported =
+            |it: usize| world.node(it).identity().losses.covering(sold.index).is_some();
+        require!(all.into_iter().all(is_reported), Voids, "the loss of {sold} is not reported");
+        Ok(())
+    });
+}
+
 #[test]
 pub fn members_that_have_rebooted_show_a_restored_leader_that_it_has_lost_time() {
     let plan = Plan::plain(Strict, 5);
@@ -534,7 +563,7 @@ fn a_removed_member_that_names_many_entries_does_not_keep_a_former_leader_out() 
             if let PeerMessage::Replica(it) = message
                 && (from, it.kind()) == (removed, MessageKind::Status)
             {
-                kept.replace(Some(serde_json::to_value(it.header()).unwrap()));
+                kept.replace(Some(json!({ "Status": super::scenario::status_fields(it) })));
             }
             from == removed
         });

@@ -94,6 +94,13 @@ pub fn breaks(promise: Promise, mutant: Mutant, plan: &Plan, scenario: Scenario)
     CAUGHT.with_borrow_mut(|caught| caught.push(mutant));
 }
 
+/// The fields of a status, by their names on the wire.
+pub fn status_fields(status: &tidemark_replica::Message) -> serde_json::Value {
+    let mut header = serde_json::to_value(status.header()).unwrap();
+    let plain = header["Status"].take();
+    if plain.is_null() { header["StatusAfterMeeting"][0].take() } else { plain }
+}
+
 pub fn pledge(message: &PeerMessage) -> Pledge {
     if let PeerMessage::Replica(message) = message { message.pledge() } else { Pledge::Part }
 }

@@ -28,12 +28,12 @@ pub fn last_status(world: &mut World, sender: usize, receiver: usize) -> Checked
         if let PeerMessage::Replica(it) = message
             && (from, to, it.kind()) == (sender, receiver, MessageKind::Status)
         {
-            kept.replace(Some(serde_json::to_value(it.header()).unwrap()));
+            kept.replace(Some(super::scenario::status_fields(it)));
         }
         false
     });
     world.run_for(10 * TICK)?;
-    Ok(last.take().expect("it has reported")["Status"].take())
+    Ok(last.take().expect("it has reported"))
 }
 
 /// Delivers that status, whose membership the receiver must not take up.

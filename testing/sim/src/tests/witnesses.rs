@@ -8,7 +8,7 @@ use tidemark_replica::MessageKind;
 
 use super::doubt::catches;
 use super::scenario::{A_WHILE, CAUGHT, heals, is_append};
-use crate::agenda::TICK;
+use crate::agenda::{TICK, Time};
 use crate::checks::votes::VoteChecker;
 use crate::disks::DiskFault;
 use crate::faults::Stop;
@@ -196,37 +196,47 @@ pub fn a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed() {
     });
 }
 
-/// A known issue. The others keep their samples from where they last saw the witness, which is long before the fork.
+/// The others keep their samples from where they last saw the witness, which is long before the fork.
+fn short_fork(world: &mut World, stay: Time) -> Checked {
+    let ([first, second, witness], mut images) = world.rest_and_take_images::<3>()?;
+    for world in [&mut *world, &mut images] {
+        world.isolate(&[witness]);
+        world.write(first, 64)?;
+        world.run_for(A_WHILE)?;
+    }
+    let (old, snapshot) = ([second, first], world.history.last_committed());
+    world.write(first, 3)?;
+    world.isolate_only(&[]);
+    world.catch_up()?;
+    world.run_for(stay)?;
+    let sold = world.last(witness);
+    world.isolate(&[witness]);
+    world.restart(&[witness], Stop::Kill, &[])?;
+    let process = world.machines[witness].process.as_mut().expect("it runs");
+    process.watcher.skip_through(sold.index);
+
+    world.switch_off(&old)?;
+    world.run_for(A_WHILE)?;
+    world.restore_together(&old, &mut images);
+    forget_after(world, snapshot, witness);
+    world.write(first, 120)?;
+    world.network.drop_if(move |from, _, it| from == second && is(MessageKind::PreVote, it));
+    outlive_testimony(world, old)?;
+    world.network.remove_filter();
+    world.isolate_only(&[]);
+    require_halted_at(world, witness, sold)
+}
+
+#[test]
+pub fn a_witness_that_was_away_at_the_snapshot_notices_a_short_fork() {
+    catches(Mutant::KeepNoMeetings, Promise::Durability, &trimming(), |it| short_fork(it, A_WHILE));
+}
+
+/// A known issue. The witness is gone before either side has saved the meeting.
 #[test]
 #[should_panic(expected = "the witness has taken the others' entries")]
-fn a_witness_that_was_away_at_the_snapshot_notices_a_short_fork() {
-    heals(&trimming(), |world| {
-        let ([first, second, witness], mut images) = world.rest_and_take_images::<3>()?;
-        for world in [&mut *world, &mut images] {
-            world.isolate(&[witness]);
-            world.write(first, 64)?;
-            world.run_for(A_WHILE)?;
-        }
-        let (old, snapshot) = ([second, first], world.history.last_committed());
-        world.write(first, 3)?;
-        world.isolate_only(&[]);
-        world.catch_up()?;
-        world.run_for(A_WHILE)?;
-        let sold = world.last(witness);
-        world.isolate(&[witness]);
-        world.restart(&[witness], Stop::Kill, &[])?;
-
-        world.switch_off(&old)?;
-        world.run_for(A_WHILE)?;
-        world.restore_together(&old, &mut images);
-        forget_after(world, snapshot, witness);
-        world.write(first, 120)?;
-        world.network.drop_if(move |from, _, it| from == second && is(MessageKind::PreVote, it));
-        outlive_testimony(world, old)?;
-        world.network.remove_filter();
-        world.isolate_only(&[]);
-        require_halted_at(world, witness, sold)
-    });
+fn a_witness_that_came_back_for_a_moment_notices_a_short_fork() {
+    heals(&trimming(), |it| short_fork(it, 2 * TICK));
 }
 
 /// No append arrives, as when each is dropped for a fork that lies after the witness's last commit.

@@ -25,6 +25,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ForgetCommitBeforeGap | Mutant::IgnoreLandmarks => relaxed_witnesses::a_relaxed_witness_keeps_its_data_although_no_term_was_repeated,
         Mutant::IgnoreContradictedRows => witnesses::a_witness_notices_a_trimmed_fork_by_the_rows_that_it_has_left,
         Mutant::KeepNoRoundSamples => witnesses::a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed,
+        Mutant::KeepNoMeetings => witnesses::a_witness_that_was_away_at_the_snapshot_notices_a_short_fork,
+        Mutant::ReportLossAfterProposals => restores::a_restored_relaxed_leader_that_was_restarted_reports_the_revisions_that_it_has_reused,
         Mutant::RepeatGivenUpProposals => crate::tests::three_hops::a_relaxed_leader_does_not_repeat_a_write_that_it_has_given_up,
         Mutant::KeepUnsharedProposals | Mutant::FollowAlone => restores::a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_took,
         Mutant::TrustForgottenTerms => old_disks::a_witness_halts_beyond_the_terms_that_the_leader_remembers,
