@@ -1,6 +1,7 @@
 //! The `tidemark-perf` program, which holds the benchmarks that do not ship.
 //!
 //! - [`scenario`] measures a five-node cluster while nodes fail, slow down or fill up.
+//! - [`member`] runs one node of full size, for a cluster on separate machines.
 //! - [`leases`] measures how many leases a cluster holds, and how late they expire.
 //! - [`watches`] measures how late events come to many watches.
 //! - [`compare`] runs those scenarios on several builds in turn, and says which figures got worse.
@@ -17,6 +18,7 @@ mod computed;
 mod disks;
 mod leases;
 mod logbench;
+mod member;
 mod postgres;
 mod probing;
 mod scenario;
@@ -34,6 +36,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     Scenario(Box<scenario::Args>),
     Compare(compare::Args),
+    Member(member::Args),
     Leases(leases::Args),
     Watches(watches::Args),
     Logbench(logbench::Args),
@@ -48,6 +51,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Scenario(args) => scenario::run(&args),
         Command::Compare(args) => compare::run(&args),
+        Command::Member(args) => member::run(&args),
         Command::Leases(args) => leases::run(&args),
         Command::Watches(args) => watches::run(&args),
         Command::Logbench(args) => logbench::run(&args),

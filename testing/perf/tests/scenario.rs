@@ -1,8 +1,10 @@
 //! The scenario benchmarks still run. Their figures are not judged here.
 
+use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use tidemark_cluster::{PortRange, Process, command_that_dies_with_parent};
 use tidemark_harness::cgroup::Cgroup;
 use tidemark_harness::mount::{can_mount, can_run};
 
@@ -167,4 +169,32 @@ fn five_nodes_serve_a_computed_state_through_a_return_and_a_killed_leader() {
     let old_reads = minutes[1]["old_reads"].as_array().unwrap();
     assert!(old_reads[0].as_u64() > Some(0), "the tables were read from the mount: {minutes}");
     assert_eq!(dir.path().join("data").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn members_that_are_started_apart_serve_a_computed_state() {
+    if !can_emulate_disks() {
+        return;
+    }
+    let (dir, ports) =
+        (tempfile::TempDir::new_in("/dev/shm").unwrap(), PortRange::claim().unwrap());
+    let members = [0, 10, 20].map(|it| format!("127.0.0.1:{}", ports.base + it)).join(",");
+    let mut running = ["1", "2", "3"].map(|number| {
+        let mut command = command_that_dies_with_parent(env!("CARGO_BIN_EXE_tidemark-perf"));
+        command.args(["member", number, "--members", &members, "--keys=2e5", "--states", number]);
+        command.arg("--").arg(format!("--runtime-dir={}/run{number}", dir.path().display()));
+        command.current_dir(&dir);
+        Process::spawn_piped(command).unwrap()
+    });
+    for (_, output) in &mut running {
+        assert!(BufReader::new(output).lines().any(|it| it.unwrap().starts_with("serving")));
+    }
+    let output = Command::new(tidemark_cluster::System::Tidemark.binary())
+        .args(["bench", "--endpoints", &members, "--rate=500", "--seconds=2", "--json"])
+        .args(["--cold-keys=200000", "--computed", "--read-back=100"])
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["read_back"].as_u64() > Some(0), "{report}");
 }

@@ -14,11 +14,16 @@ mod graft;
 mod shape;
 mod table;
 
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use tidemark_bench::ComputedKeys;
+use tidemark_cluster::remove_dir_if_present;
 
-pub use self::generate::generate;
+use self::generate::generate;
 pub use self::graft::graft;
 pub use self::shape::Shape;
 
@@ -27,6 +32,27 @@ pub use self::shape::Shape;
 const STATE: &str = "state";
 const BLOCKS: &str = "blocks";
 const KEYS: &str = "keys";
+
+/// Reads a number of keys, such as `1.2e9`.
+pub fn key_count(text: &str) -> Result<u32> {
+    let (count, range) =
+        (text.parse::<f64>()?, Shape::KEYS_MIN as f64..=ComputedKeys::COUNT_MAX as f64);
+    ensure!(range.contains(&count), "give from {:e} to {:.1e} keys", range.start(), range.end());
+    Ok(count as u32)
+}
+
+/// Returns where the state lies in `folder`, and generates it if it is not there yet.
+pub fn generate_once(shape: &Shape, folder: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(folder.join(format!("state-{}", shape.keys())))?;
+    if !path.exists() {
+        let (unfinished, began) = (path.with_extension("unfinished"), Instant::now());
+        remove_dir_if_present(&unfinished)?;
+        generate(shape, &unfinished)?;
+        fs::rename(&unfinished, &path)?;
+        println!("  state    generated in {:.0?}", began.elapsed());
+    }
+    Ok(path)
+}
 
 /// Runs `task` for each number below `count`, on all cores. The results are in no order.
 fn in_parallel<T: Send>(count: u64, task: impl Fn(u64) -> Result<T> + Sync) -> Result<Vec<T>> {

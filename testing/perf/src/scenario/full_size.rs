@@ -3,12 +3,12 @@
 //! Each node has an emulated disk, a mount of the old files and a cgroup of its own, and so its own page cache.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tidemark_bench::{ComputedKeys, Load, Point};
+use tidemark_bench::{Load, Point};
 use tidemark_cluster::remove_dir_if_present;
 use tidemark_harness::cgroup::Cgroup;
 use tidemark_log::Term;
@@ -19,7 +19,7 @@ use super::loss::{await_catch_up, kill};
 use super::minutes::Minutes;
 use super::nodes::{NODES, Nodes, SHORT_WAIT};
 use super::usage::Totals;
-use crate::computed::{Shape, generate, graft};
+use crate::computed::{Shape, generate_once, graft};
 use crate::disks::DiskKind;
 
 /// What a node may use, page cache included.
@@ -27,14 +27,6 @@ const MEMORY_BYTES: u64 = 16 << 30;
 const COMMIT_P99_MS: f64 = 5.0;
 const RETURN_S: f64 = 180.0;
 const SERVE_S: f64 = 5.0;
-
-/// Reads a number of keys, such as `1.2e9`.
-pub(super) fn key_count(text: &str) -> Result<u32> {
-    let (count, range) =
-        (text.parse::<f64>()?, Shape::KEYS_MIN as f64..=ComputedKeys::COUNT_MAX as f64);
-    ensure!(range.contains(&count), "give from {:e} to {:.1e} keys", range.start(), range.end());
-    Ok(count as u32)
-}
 
 pub(super) fn steady(harness: &mut Harness) -> Result<()> {
     let (args, shape) = (harness.args.clone(), Shape::new(harness.args.keys));
@@ -44,7 +36,7 @@ pub(super) fn steady(harness: &mut Harness) -> Result<()> {
     );
     ensure!(args.faults.is_empty() || args.nodes == NODES, "--faults needs five nodes");
     println!("  state    {shape}");
-    let generated = generated_state(&shape, args.states.as_deref().unwrap_or(harness.dir()))?;
+    let generated = generate_once(&shape, args.states.as_deref().unwrap_or(harness.dir()))?;
     let memory = args.memory.map_or(MEMORY_BYTES, |size| size.as_u64());
     let cgroups = (0..args.nodes).map(|_| Cgroup::limiting_memory(args.cgroup.as_deref(), memory));
     let cgroups = cgroups.collect::<Result<Vec<_>>>()?;
@@ -102,7 +94,7 @@ pub(super) fn collection(harness: &mut Harness) -> Result<()> {
         "collection needs --disks fast or network"
     );
     println!("  state    {shape}");
-    let generated = generated_state(&shape, args.states.as_deref().unwrap_or(harness.dir()))?;
+    let generated = generate_once(&shape, args.states.as_deref().unwrap_or(harness.dir()))?;
     harness.computed_state = Some(generated.clone());
     let mut nodes = harness.cluster_of(1, "")?;
     nodes.measures_disk = false;
@@ -142,18 +134,6 @@ pub(super) enum Fault {
     Return,
     /// The leader is killed, and started again.
     LeaderKill,
-}
-
-fn generated_state(shape: &Shape, folder: &Path) -> Result<PathBuf> {
-    let path = std::path::absolute(folder.join(format!("state-{}", shape.keys())))?;
-    if !path.exists() {
-        let (unfinished, began) = (path.with_extension("unfinished"), Instant::now());
-        remove_dir_if_present(&unfinished)?;
-        generate(shape, &unfinished)?;
-        fs::rename(&unfinished, &path)?;
-        println!("  state    generated in {:.0?}", began.elapsed());
-    }
-    Ok(path)
 }
 
 /// Creates the cluster, stops it, and gives each node the generated state in place of its own.

@@ -133,7 +133,7 @@ pub struct Args {
     #[arg(long, default_value_t = 30_000_000, value_name = "N")]
     entries: u64,
     /// The number of keys in the state of `steady`.
-    #[arg(long, default_value = "1.2e9", value_name = "N", value_parser = full_size::key_count)]
+    #[arg(long, default_value = "1.2e9", value_name = "N", value_parser = crate::computed::key_count)]
     keys: u32,
     /// The number of nodes in `steady`.
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..=5))]
