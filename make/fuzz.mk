@@ -1,4 +1,4 @@
-.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz archive-fuzz stored-fuzz adapter-fuzz
+.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz archive-fuzz stored-fuzz block-fuzz adapter-fuzz
 
 FUZZ_SECONDS ?= 600
 
@@ -34,3 +34,7 @@ stored-fuzz:
 # The record that the raft-rs adapter keeps beside its vote.
 adapter-fuzz:
 	cd crates/adapters/raft-rs && cargo fuzz run --sanitizer none record -- -max_len=400 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
+
+# A block of a table, as a lookup or a rescue parses it. It builds RocksDB once more.
+block-fuzz:
+	cd crates/store && cargo fuzz run --sanitizer none block -- -max_len=300 -timeout=5 -max_total_time=$(FUZZ_SECONDS)

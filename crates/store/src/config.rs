@@ -44,7 +44,9 @@ pub struct StoreConfig {
     pub grown_cache_bytes_max: u64,
     /// Half of this many tables are kept open. A read of any other has to open it first.
     pub open_files_max: usize,
-    /// The same for blob files, each of which takes two descriptors.
+    /// A large state of up to this many tables opens each a second time, for quicker lookups.
+    pub resident_tables_max: usize,
+    /// How many blob files are kept open, each of which takes two descriptors.
     pub open_blob_files_max: usize,
     /// How many threads compact, at low priority. One more flushes the memtables, at normal priority.
     pub compaction_threads: usize,
@@ -88,11 +90,14 @@ impl StoreConfig {
         let files_allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
         // An open table holds some tens of KB that the cache does not account for.
         let open_files_max = (memory_bytes / (256 * KIB)).min(files_allowed / 4).max(32);
-        let descriptors_left = (files_allowed / 4).saturating_sub(open_files_max / 2);
+        let resident_tables_max = (open_files_max / 2).min(files_allowed / 16);
+        let descriptors_left =
+            (files_allowed / 4).saturating_sub(open_files_max / 2 + resident_tables_max);
         Self {
             memory_bytes,
             grown_cache_bytes_max: 0,
             open_files_max,
+            resident_tables_max,
             // An open blob file holds about 3 KB in the kernel.
             open_blob_files_max: (memory_bytes / (32 * KIB)).min(descriptors_left / 2).max(8),
             compaction_threads: (memory_bytes / (256 * MIB)).clamp(1, 4),

@@ -142,6 +142,7 @@ impl DatabaseFactory {
             sweep_at: applied.0.into(),
             backfill_at,
             warming: Warming::default(),
+            cache: self.cache.clone(),
             compacted_through: 0.into(),
             holes: Mutex::default(),
             deletion_room: DeletionRoom::default(),
@@ -283,6 +284,7 @@ pub(crate) struct Database {
     /// When the [backfill] may take its next step, unless it has finished.
     backfill_at: Mutex<Option<Instant>>,
     pub warming: Warming,
+    cache: Cache,
     /// This comes last, so that it is released after RocksDB has closed.
     _lock: Lock,
 }
@@ -383,8 +385,17 @@ impl Database {
             && self.rocks.undo_bytes() >= SWEPT_BYTES_MIN
     }
 
-    /// One run of the warmer's thread.
+    /// One run of the thread that keeps tables resident.
+    pub fn keep_resident(&self) {
+        let (tables, config) = ((self.rocks.db(), &self.cache), &self.blobs.context().config);
+        self.rocks
+            .resident
+            .keep_up(tables, options::resident_limits(config), &|| !self.blobs.is_closed());
+    }
+
+    /// One run of the warmer's thread. Resident tables come first, or RocksDB would fill the memory that they need.
     pub fn warm(&self) {
+        self.keep_resident();
         self.warming.run(&self.rocks, &self.blobs.context().config, &|| !self.blobs.is_closed());
     }
 

@@ -73,6 +73,8 @@ pub use repair::readable::{
 };
 pub use repair::scrub::{Scrub, damage_in_state};
 pub use rows::block_cache::BlockCache;
+#[doc(hidden)]
+pub use rows::rocks::check_block;
 pub use store::{Run, Store};
 pub use transfer::{
     Backup, Changes, Donors, FetchPlan, Listing, REQUESTS_MAX, RowReply, RowRequest,

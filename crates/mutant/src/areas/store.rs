@@ -79,6 +79,10 @@ macro_rules! store {
             ScanShowsDeletedRow,
             /// Views lose a flushed memtable, and do not get the table that has replaced it.
             DropMemtableEarly,
+            /// A lookup in resident tables finds a version that was flushed after its view was taken.
+            LookupShowsLaterFlush,
+            /// A lookup goes on to older tables when one cannot say whether it has the key.
+            LookupPassesUnknownTable,
             /// A state takes its counts from a record that was written with other rows.
             BelieveStaleCounts,
             /// A past count is added up although some flushes since have left no list.

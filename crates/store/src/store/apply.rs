@@ -22,6 +22,7 @@ use crate::repair::loss::quarantine_of;
 use crate::rows::rocks::layout::{
     Batch, ENDED_LEASES_KEY, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of,
 };
+use crate::rows::rocks::options::resident_limits;
 use crate::unreconciled::Unswept;
 
 impl Store {
@@ -175,13 +176,21 @@ impl Store {
         let mut stats =
             before.refreshed(&database, snapshot, self.factory.cache.get_usage() as u64);
         let (context, table_bytes) = (&self.factory.context, stats.table_bytes);
-        self.block_cache.note_index_bytes(database.warming.index_bytes(table_bytes));
+        let (resident, have_changed) =
+            (&database.rocks.resident, stats.have_files_changed_since(&before));
+        let index_bytes = database.warming.index_bytes(table_bytes);
+        self.block_cache.note_index_bytes(index_bytes.max(resident.needed_bytes() as u64));
+        if !context.is_of_backup()
+            && resident.is_upkeep_due(table_bytes, have_changed, resident_limits(&context.config))
+        {
+            self.resident_keeper.request(&database);
+        }
         // A tool has no use for warm tables.
         if !context.is_of_backup() && database.warming.take_turn(table_bytes, &context.config) {
             self.warmer.request(&database);
         }
         stats.is_cold = database.warming.is_cold(table_bytes, &context.config);
-        if stats.have_files_changed_since(&before) {
+        if have_changed {
             self.deleter.link_tables(database.path(), database.table_names()?);
         }
         *self.stats.lock() = stats;

@@ -45,6 +45,7 @@ pub struct Store {
     compactor: DatabaseJob,
     counter: DatabaseJob,
     warmer: DatabaseJob,
+    resident_keeper: DatabaseJob,
     rechecker: DatabaseJob,
     /// The newest view, which also owns the live database.
     view: RwLock<StoreView>,

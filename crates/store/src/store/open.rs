@@ -70,6 +70,10 @@ impl Store {
                 database.split_buckets();
                 Ok(())
             }),
+            resident_keeper: DatabaseJob::on_demand("state-resident", |database| {
+                database.keep_resident();
+                Ok(())
+            }),
             warmer: DatabaseJob::on_demand("state-warmer", |database| {
                 database.warm();
                 Ok(())

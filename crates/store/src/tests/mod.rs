@@ -22,6 +22,7 @@ mod readable;
 mod reconciliation;
 mod replay;
 mod rescued_tail;
+mod resident;
 mod store;
 mod stored;
 mod tables;

@@ -5,6 +5,8 @@
 #include "rocksdb/filter_policy.h"
 #include "rocksdb/options.h"
 #include "rocksdb/table.h"
+// This one is not among the public headers, although a policy returns its readers.
+#include "table/block_based/filter_policy_internal.h"
 
 namespace {
 
@@ -43,4 +45,9 @@ extern "C" void tidemark_set_filters(rocksdb::Options* options, double upper_bit
                                      bool are_ingested_at_bottom) {
   options->table_factory->GetOptions<BlockBasedTableOptions>()->filter_policy =
       std::make_shared<Filters>(upper_bits, bottom_bits, are_ingested_at_bottom);
+}
+
+extern "C" bool tidemark_filter_may_have(const char* filter, size_t filter_len, const char* key, size_t key_len) {
+  const std::unique_ptr<FilterBitsReader> reader(BuiltinFilterPolicy::GetBuiltinFilterBitsReader({filter, filter_len}));
+  return reader->MayMatch({key, key_len});
 }

@@ -22,6 +22,21 @@ unsafe extern "C" {
         bottom: f64,
         ingested_at_bottom: bool,
     );
+    fn tidemark_filter_may_have(
+        filter: *const u8,
+        filter_len: usize,
+        key: *const u8,
+        key_len: usize,
+    ) -> bool;
+}
+
+/// Asks one piece of a table's filter, through RocksDB's own reader of its kind.
+pub(super) fn may_have(filter: &[u8], key: &[u8]) -> bool {
+    // SAFETY: it reads only within the two slices, and keeps neither.
+    filter.is_empty()
+        || unsafe {
+            tidemark_filter_may_have(filter.as_ptr(), filter.len(), key.as_ptr(), key.len())
+        }
 }
 
 /// Call this once `options` have their block-based tables. A table that is written outside the database has no level,

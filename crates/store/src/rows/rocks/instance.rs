@@ -20,6 +20,7 @@ use super::label::{Label, copy_far_reaching_records};
 use super::layers::Layers;
 use super::layout::{Batch, COUNTS_KEY, PROGRESS_KEY, blob_tombstone_key, decode_blob_tombstone};
 use super::repair::ManifestRepair;
+use super::resident::Resident;
 use super::sealed::SealedRecords;
 use super::view::{Purpose, RecordView, Tables};
 use crate::config::{COMPACTION_FILES_MAX, MEMTABLES_MAX};
@@ -52,6 +53,7 @@ pub(crate) struct Rocks {
     recount_from: Mutex<Option<Arc<[u8]>>>,
     before_flush: BeforeFlush,
     label: Label,
+    pub resident: Arc<Resident>,
     /// It is set after each flush, and cleared when the new snapshot's position is read.
     has_new_snapshot: AtomicBool,
     last_flush_time: Mutex<Duration>,
@@ -74,7 +76,8 @@ impl Rocks {
             repair.carry_out(path)?;
         }
         let db = Arc::new(super::options::open_guarded(path, || DB::open(&options, path))?);
-        let layers = Layers::new(Tables::of(&db), options.get_write_buffer_size());
+        let resident = Arc::default();
+        let layers = Layers::new(Tables::of(&db, &resident), options.get_write_buffer_size());
         label.update_from(&layers.view());
         Ok(Self {
             db,
@@ -88,6 +91,7 @@ impl Rocks {
             is_split_due: false.into(),
             before_flush,
             label,
+            resident,
             recount_from: Mutex::default(),
             has_new_snapshot: false.into(),
             last_flush_time: Mutex::default(),
@@ -331,7 +335,7 @@ impl Rocks {
         handover.flush(&self.db, Box::new(records)).map_err(|error| self.fail(error))?;
 
         let counts = counts.get().map(|counts| self.noting_splits(counts.clone()));
-        let (tables, mut layers) = (Tables::of(&self.db), self.layers.lock());
+        let (tables, mut layers) = (Tables::of(&self.db, &self.resident), self.layers.lock());
         layers.counts = counts;
         let replaced = layers.note_flushed(tables);
         drop(layers);

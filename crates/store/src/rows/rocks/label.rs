@@ -20,14 +20,9 @@ use rust_librocksdb_sys::rocksdb_options_t;
 use rust_rocksdb::{AsRawPtr, Options};
 
 use super::layout::{MEMBERSHIP_KEY, far_reaching_keys};
+use super::table::{COPY_NAME, LABEL_NAME, WIDE_COPY_NAME};
 use super::view::RecordView;
 
-/// The name of the label.
-pub(super) const LABEL_NAME: &[u8] = b"tidemark.membership";
-/// The name of the copy of the far-reaching records.
-pub(super) const COPY_NAME: &[u8] = b"tidemark.clears";
-/// The name of a property which says that the copy has more than the clears.
-pub(super) const WIDE_COPY_NAME: &[u8] = b"tidemark.copies";
 /// A larger copy is left out, since RocksDB keeps the properties of open tables in memory.
 const COPY_BYTES_MAX: usize = 1 << 20;
 

@@ -85,6 +85,11 @@ pub(crate) fn is_looked_up(record_key: &[u8]) -> bool {
     !matches!(record_key.first(), Some(&(undo_record::UNDO | BLOB_TOMBSTONE)))
 }
 
+/// Whether any of the records from `first` to `last` may be.
+pub(crate) fn may_be_looked_up(first: &[u8], last: &[u8]) -> bool {
+    *first < [undo_record::UNDO][..] || *last >= [BLOB_TOMBSTONE + 1][..]
+}
+
 pub(crate) fn blob_tombstone_key(ValueId { index, ordinal }: ValueId) -> [u8; 13] {
     let mut key = [BLOB_TOMBSTONE; 13];
     key[1..9].copy_from_slice(&index.0.to_be_bytes());

@@ -5,6 +5,7 @@
 //! Each batch includes the position of its last entry, and memtables are flushed in order. Whatever survives a
 //! crash is therefore the state at some index, and says which. We call that a *snapshot*.
 
+mod block;
 mod cache;
 mod contents;
 mod counted;
@@ -24,6 +25,7 @@ mod manifest;
 pub(crate) mod options;
 mod records;
 mod repair;
+mod resident;
 mod salvage;
 pub(crate) mod scan;
 mod sealed;
@@ -34,6 +36,7 @@ mod unwaiting;
 mod view;
 mod write_hook;
 
+pub use self::block::check_block;
 pub(crate) use self::cache::Cache;
 pub(crate) use self::counted::CountedView;
 pub(crate) use self::files::{TableFiles, check_tables, snapshot_progress, table_checksums};
@@ -41,6 +44,7 @@ pub(crate) use self::instance::Rocks;
 pub(crate) use self::link::link_snapshot;
 pub(crate) use self::records::{Record, Records};
 pub(crate) use self::repair::ManifestRepair;
+pub(crate) use self::resident::ResidentLimits;
 pub(crate) use self::salvage::SalvagedRecords;
 pub(crate) use self::table::{key_bytes_of, records_bytes_of, versions_and_deletions_of};
 pub(crate) use self::view::{Purpose, RecordView, Step, Value};

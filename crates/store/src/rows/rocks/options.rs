@@ -10,7 +10,7 @@ use rust_rocksdb::{
 use tidemark_disk::{AlignedBuf, BLOCK, Disk, OpenMode, RealDisk};
 use tidemark_scheduler::Class;
 
-use super::{Cache, file_checksum, filters, long_keys, unwaiting, write_hook};
+use super::{Cache, ResidentLimits, file_checksum, filters, long_keys, unwaiting, write_hook};
 use crate::config::{COMPACTION_DEBT_BYTES, KIB, LEVEL_0_FILES, MEMTABLES_MAX, MIB, StoreConfig};
 use crate::error::{At, StoreError};
 
@@ -34,6 +34,15 @@ pub(crate) fn block_cache_bytes(config: &StoreConfig) -> usize {
     let others =
         config.memtable_bytes() * usize::from(MEMTABLES_MAX) + config.blob_buffer_bytes_max();
     (config.memory_bytes / 5 * 4).saturating_sub(others).max(2 * MIB)
+}
+
+pub(crate) fn resident_limits(config: &StoreConfig) -> ResidentLimits {
+    let usual_bytes = block_cache_bytes(config);
+    ResidentLimits {
+        table_bytes_min: usual_bytes as u64,
+        tables_max: config.resident_tables_max,
+        bytes_max: usual_bytes.max(config.grown_cache_bytes_max as usize) / 16 * 15,
+    }
 }
 
 pub(crate) fn block_cache(config: &StoreConfig) -> Cache {

@@ -25,11 +25,12 @@ use std::path::{Path, PathBuf};
 use tidemark_disk::RealDisk;
 use tidemark_mutant::mutant;
 
+use super::block::Version;
 use super::contents::Contents;
 use super::layout::{Gap, PROGRESS_KEY, clear_keys, may_hold, parts_around_clears, span_list_keys};
 use super::manifest::{self, ListedTable};
 use super::records::{Record, Records};
-use super::table::{Piece, Table, Version};
+use super::table::{Piece, Table};
 use crate::blobs::Stream;
 use crate::error::{StoreError, twice, unless_bad};
 use crate::files::durable;

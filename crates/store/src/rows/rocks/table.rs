@@ -1,7 +1,7 @@
 //! Reads what can be read of one of RocksDB's tables, and says where it has had to skip.
 //!
 //! RocksDB stops at a table's first bad block, cannot say which keys that block held, and does not open a
-//! table whose filter is bad. So a rescue parses the format itself. It knows only what
+//! table whose filter is bad. So a rescue parses the format itself, as does a [lookup](super::resident) in a large state. It knows only what
 //! [our options](super::options) produce, and the tests compare it with RocksDB.
 //!
 //! ```text
@@ -13,31 +13,27 @@
 //! The metaindex lies just before the footer, and leads to the top index. That leads to the index's
 //! partitions, and those to the blocks of records. Every block is verified, so a bad footer misleads nobody.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use prost::encoding::decode_varint;
 use tidemark_disk::{Disk, File, OpenMode, RealDisk};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::label::{COPY_NAME, LABEL_NAME, WIDE_COPY_NAME};
+use super::block::{Handle, TRAILER_BYTES, Version, handles_in, unpacked, value_in, versions_in};
 use crate::error::{StoreError, twice, unless_bad};
 use crate::files::durable::read_exact;
 use crate::varint::numbers;
 
 const FOOTER_BYTES: u64 = 53;
-const TRAILER_BYTES: u64 = 5;
-const INDEX_NAME: &[u8] = b"rocksdb.index";
+pub(super) const INDEX_NAME: &[u8] = b"rocksdb.index";
+const DATA_SIZE_NAME: &[u8] = b"rocksdb.data.size";
 const PROPERTIES_NAME: &[u8] = b"rocksdb.properties";
-
-/// One put or delete of a key.
-pub(super) struct Version {
-    pub key: Box<[u8]>,
-    /// Of two versions of a key, the one with the higher number is the later.
-    pub sequence: u64,
-    /// `None` for a delete.
-    pub value: Option<Box<[u8]>>,
-}
+/// The name of the label.
+pub(super) const LABEL_NAME: &[u8] = b"tidemark.membership";
+/// The name of the copy of the far-reaching records.
+pub(super) const COPY_NAME: &[u8] = b"tidemark.clears";
+/// The name of a property which says that the copy has more than the clears.
+pub(super) const WIDE_COPY_NAME: &[u8] = b"tidemark.copies";
 
 /// What comes next in a table.
 pub(super) enum Piece {
@@ -45,13 +41,6 @@ pub(super) enum Piece {
     Block(Vec<Version>),
     /// Any number of versions that cannot be read.
     Unreadable,
-}
-
-/// Where a block's contents are.
-#[derive(Clone, Copy)]
-struct Handle {
-    offset: u64,
-    len: u64,
 }
 
 /// A table that is read from start to end.
@@ -62,6 +51,8 @@ pub(super) struct Table {
     context: u32,
     /// The blocks still to read, last first. `None` stands for those of an unreadable part of the index.
     blocks: Vec<Option<Handle>>,
+    /// The last bytes of the file, if they have been read ahead.
+    end: Vec<u8>,
 }
 
 impl Table {
@@ -80,9 +71,17 @@ impl Table {
         Ok(table)
     }
 
-    fn without_index(path: &Path, size: u64) -> Result<Self, StoreError> {
+    /// Opens it for its meta blocks and properties. It then has no pieces.
+    pub fn without_index(path: &Path, size: u64) -> Result<Self, StoreError> {
         let file = unless_bad(twice(|| RealDisk.open(path, OpenMode::Read)), path)?;
-        Ok(Self { path: path.to_owned(), file, size, context: 0, blocks: Vec::new() })
+        Ok(Self {
+            path: path.to_owned(),
+            file,
+            size,
+            context: 0,
+            blocks: Vec::new(),
+            end: Vec::new(),
+        })
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Piece>, StoreError> {
@@ -108,6 +107,22 @@ impl Table {
         Ok(())
     }
 
+    /// Reads all that follows the records, with a few large reads instead of one for each block.
+    pub fn read_ahead_meta_blocks(&mut self) {
+        const PIECE_BYTES: usize = 256 << 10;
+        let Ok(Some(start)) = self.number(DATA_SIZE_NAME) else { return };
+        let Some(file) = &self.file else { return };
+        let mut end = vec![0; self.size.saturating_sub(start) as usize];
+        let mut pieces = (start..).step_by(PIECE_BYTES).zip(end.chunks_mut(PIECE_BYTES));
+        if pieces.all(|(offset, piece)| read_exact(&**file, offset, piece).is_ok()) {
+            self.end = end;
+        }
+    }
+
+    pub fn forget_meta_blocks(&mut self) {
+        self.end = Vec::new();
+    }
+
     /// Its [label](super::label), if it has one that can be read.
     pub fn label(&mut self) -> Result<Option<Vec<u8>>, StoreError> {
         self.property(LABEL_NAME)
@@ -128,7 +143,7 @@ impl Table {
         Ok(properties.and_then(|block| value_in(&block, name).map(Vec::from)))
     }
 
-    fn number(&mut self, property: &[u8]) -> Result<Option<u64>, StoreError> {
+    pub fn number(&mut self, property: &[u8]) -> Result<Option<u64>, StoreError> {
         Ok(self.property(property)?.and_then(|bytes| numbers(&mut &bytes[..])).map(|[it]| it))
     }
 
@@ -137,7 +152,7 @@ impl Table {
     }
 
     /// The block that has this name in the metaindex.
-    fn meta_block(&mut self, name: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+    pub fn meta_block(&mut self, name: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         let footer_offset = self.size.saturating_sub(FOOTER_BYTES);
         let Some(footer) = self.read(footer_offset, FOOTER_BYTES)? else { return Ok(None) };
         let number = |at: usize| u32::from_le_bytes([0, 1, 2, 3].map(|byte| footer[at + byte]));
@@ -150,27 +165,29 @@ impl Table {
     }
 
     /// The contents of a block, if they match their checksum.
-    fn block(&self, Handle { offset, len }: Handle) -> Result<Option<Vec<u8>>, StoreError> {
-        const UNCOMPRESSED: u8 = 0;
-        const LZ4: u8 = 4;
-        let Some(bytes) = self.read(offset, len + TRAILER_BYTES)? else { return Ok(None) };
-        let (contents, &[compression, check @ ..]) =
-            bytes.split_last_chunk::<5>().expect("the trailer was read");
-        let place = (offset as u32).wrapping_add((offset >> 32) as u32);
-        let expected = (xxh3_64(contents) as u32
-            ^ u32::from(compression).wrapping_mul(0x6b90_83d9))
-        .wrapping_add(if self.context == 0 { 0 } else { self.context ^ place });
-        Ok(match compression {
-            _ if u32::from_le_bytes(check) != expected => None,
-            UNCOMPRESSED => Some(contents.to_vec()),
-            LZ4 => decompress(contents),
-            _ => None,
-        })
+    pub fn block(&self, handle: Handle) -> Result<Option<Vec<u8>>, StoreError> {
+        let stored = self.read(handle.offset, handle.len + TRAILER_BYTES)?;
+        Ok(stored.and_then(|bytes| unpacked(bytes, handle.offset, self.context)))
+    }
+
+    /// The same, with one try, for a block that is asked for by a key. A thread that must not wait fails if it would.
+    pub fn block_of_key(&self, Handle { offset, len }: Handle) -> io::Result<Option<Vec<u8>>> {
+        let stored_len = len.saturating_add(TRAILER_BYTES);
+        let is_within = offset.saturating_add(stored_len) <= self.size;
+        let Some(file) = self.file.as_ref().filter(|_| is_within) else { return Ok(None) };
+        let mut bytes = vec![0; stored_len as usize];
+        match read_exact(&**file, offset, &mut bytes) {
+            Ok(()) => Ok(unpacked(bytes, offset, self.context)),
+            Err(_) => tidemark_disk::may_wait().map(|()| None),
+        }
     }
 
     fn read(&self, offset: u64, len: u64) -> Result<Option<Vec<u8>>, StoreError> {
         let is_within = offset.saturating_add(len) <= self.size;
         let Some(file) = self.file.as_ref().filter(|_| is_within) else { return Ok(None) };
+        if let Some(at) = offset.checked_sub(self.size - self.end.len() as u64) {
+            return Ok(Some(self.end[at as usize..][..len as usize].to_vec()));
+        }
         let mut bytes = vec![0; len as usize];
         let read = twice(|| read_exact(&**file, offset, &mut bytes));
         Ok(unless_bad(read, &self.path)?.map(|()| bytes))
@@ -179,7 +196,7 @@ impl Table {
 
 /// How many bytes the blocks of records take in the table in `path`, if it says so. Its filters and indexes follow them.
 pub(crate) fn records_bytes_of(path: &Path, size: u64) -> Result<Option<u64>, StoreError> {
-    Table::without_index(path, size)?.number(b"rocksdb.data.size")
+    Table::without_index(path, size)?.number(DATA_SIZE_NAME)
 }
 
 /// The size of the keys in the table in `path` before any compression, if it says so.
@@ -196,84 +213,4 @@ pub(crate) fn versions_and_deletions_of(
 ) -> Result<Option<(u64, u64)>, StoreError> {
     let mut table = Table::without_index(path, size)?;
     Ok(table.number(b"rocksdb.num.entries")?.zip(table.number(b"rocksdb.deleted.keys")?))
-}
-
-/// A block ends with the offsets of some of its entries, and their count.
-fn entries_of(block: &[u8]) -> Option<&[u8]> {
-    // This bit says only that the keys are evenly spread. Any other flag gives too high a count.
-    const UNIFORM: u32 = 1 << 29;
-    let (rest, count) = block.split_last_chunk()?;
-    let count = u32::from_le_bytes(*count) & !UNIFORM;
-    rest.get(..rest.len().checked_sub(4 * count as usize)?)
-}
-
-/// The keys and values in a block. Each key begins with `shared` bytes of the one before it.
-fn pairs_in(block: &[u8]) -> Option<Vec<(Vec<u8>, &[u8])>> {
-    let (mut rest, mut key, mut pairs) = (entries_of(block)?, Vec::new(), Vec::new());
-    while !rest.is_empty() {
-        let [shared, unshared, value_len] = numbers(&mut rest)?.map(|it| it as usize);
-        key.truncate(shared);
-        key.extend_from_slice(rest.split_off(..unshared)?);
-        pairs.push((key.clone(), rest.split_off(..value_len)?));
-    }
-    Some(pairs)
-}
-
-fn value_in<'a>(block: &'a [u8], key: &[u8]) -> Option<&'a [u8]> {
-    pairs_in(block)?.into_iter().find_map(|(found, value)| (found == key).then_some(value))
-}
-
-/// The entries of an index share no bytes, and leave out the length of their values.
-fn handles_in(index: &[u8]) -> Option<Vec<Handle>> {
-    let (mut rest, mut handles) = (entries_of(index)?, Vec::new());
-    while !rest.is_empty() {
-        let [0, key_len] = numbers(&mut rest)? else { return None };
-        rest.split_off(..key_len as usize)?;
-        handles.push(numbers(&mut rest).map(|[offset, len]| Handle { offset, len })?);
-    }
-    Some(handles)
-}
-
-/// In a table, each key is followed by a byte for its kind, and seven for its sequence number.
-fn versions_in(block: &[u8]) -> Option<Vec<Version>> {
-    const DELETE: u8 = 0;
-    const PUT: u8 = 1;
-    let version = |(key, value): (Vec<u8>, &[u8])| {
-        let (key, tail) = key.split_last_chunk::<8>()?;
-        let value = match tail[0] {
-            DELETE => None,
-            PUT => Some(value.into()),
-            _ => return None,
-        };
-        Some(Version { key: key.into(), sequence: u64::from_le_bytes(*tail) >> 8, value })
-    };
-    pairs_in(block)?.into_iter().map(version).collect()
-}
-
-/// Decodes the length of the result, and then LZ4's block format: runs of literal bytes, each followed
-/// by a copy of earlier output.
-fn decompress(mut input: &[u8]) -> Option<Vec<u8>> {
-    let length = |input: &mut &[u8], nibble: u8| {
-        let (mut length, mut goes_on) = (usize::from(nibble), nibble == 15);
-        while goes_on {
-            let byte = *input.split_off_first()?;
-            length += usize::from(byte);
-            goes_on = byte == 255;
-        }
-        Some(length)
-    };
-    let (expected, mut output) = (decode_varint(&mut input).ok()?, Vec::new());
-    loop {
-        let token = *input.split_off_first()?;
-        let literals = length(&mut input, token >> 4)?;
-        output.extend_from_slice(input.split_off(..literals)?);
-        let Some(distance) = input.split_off(..2) else {
-            return (output.len() as u64 == expected).then_some(output);
-        };
-        let from =
-            output.len().checked_sub(u16::from_le_bytes([distance[0], distance[1]]).into())?;
-        for at in from..from + 4 + length(&mut input, token & 15)? {
-            output.push(*output.get(at)?);
-        }
-    }
 }

@@ -10,6 +10,7 @@ use rust_rocksdb::{
 use tidemark_disk::OnMiss;
 use tidemark_mutant::mutant;
 
+use super::resident::{Answer, Resident};
 use crate::error::{At, StoreError};
 use crate::rows::memtable::{MemtableView, Merge, Presence, Version, merge_from};
 
@@ -32,18 +33,23 @@ pub(super) struct Tables {
     /// The same, for a thread that [keeps to the block cache](keeps_to_block_cache).
     cached_options: ReadOptions,
     pinned: Pinned,
+    resident: Arc<Resident>,
+    sequence: u64,
 }
 
 impl Tables {
-    pub fn of(db: &Arc<DB>) -> Arc<Self> {
+    /// No flush may be under way.
+    pub fn of(db: &Arc<DB>, resident: &Arc<Resident>) -> Arc<Self> {
         let pinned = Pinned::new(db.clone(), |db| db.snapshot());
+        let sequence = pinned.borrow_dependent().sequence_number().expect("it has a snapshot");
+        resident.note_flush(db, sequence);
         let [options, cached_options] = [ReadTier::All, ReadTier::BlockCache].map(|tier| {
             let mut options = ReadOptions::default();
             options.set_snapshot(pinned.borrow_dependent());
             options.set_read_tier(tier);
             options
         });
-        Arc::new(Self { options, cached_options, pinned })
+        Arc::new(Self { options, cached_options, pinned, resident: resident.clone(), sequence })
     }
 
     fn path(&self) -> &Path {
@@ -69,6 +75,7 @@ pub(crate) struct RecordView {
 pub(crate) enum Value<'a> {
     InMemory(&'a [u8]),
     InTable(DBPinnableSlice<'a>),
+    Copied(Vec<u8>),
 }
 
 impl Deref for Value<'_> {
@@ -78,6 +85,7 @@ impl Deref for Value<'_> {
         match self {
             Self::InMemory(bytes) => bytes,
             Self::InTable(bytes) => bytes,
+            Self::Copied(bytes) => bytes,
         }
     }
 }
@@ -101,10 +109,20 @@ impl RecordView {
         if let Some(version) = self.memtables.iter().rev().find_map(|memtable| memtable.get(key)) {
             return Ok(version.value().map(Value::InMemory));
         }
-        let Tables { options, cached_options, pinned } = &*self.tables;
+        let Tables { options, cached_options, pinned, resident, sequence } = &*self.tables;
+        match resident.get(key, *sequence).at(self.tables.path())? {
+            Answer::Put(value) => return Ok(Some(Value::Copied(value))),
+            Answer::Delete | Answer::Nothing => return Ok(None),
+            Answer::Unknown => {}
+        }
         let options = if keeps_to_block_cache() { cached_options } else { options };
         let found = pinned.borrow_owner().get_pinned_opt(key, options);
         Ok(found.at(self.tables.path())?.map(Value::InTable))
+    }
+
+    #[cfg(test)]
+    pub fn is_answered_by_resident_tables(&self, key: &[u8]) -> bool {
+        self.tables.resident.get(key, self.tables.sequence).unwrap() != Answer::Unknown
     }
 
     /// The records of the last snapshot.

@@ -6,7 +6,7 @@ use tidemark_mutant::Mutant;
 
 use crate::blobs::tests::repair;
 use crate::tests::transfer::faults;
-use crate::tests::trim;
+use crate::tests::{resident, trim};
 
 const VARIABLE: &str = "STORE_MUTANT";
 /// A mutant must be caught within this many seeds.
@@ -25,7 +25,7 @@ pub(super) fn activate_as_told() {
     }));
 }
 
-/// The test for a rule that needs a log, or rows without hashes. The random histories have neither.
+/// The test for a rule that needs a log, rows without hashes, or resident tables. The random histories have none of those.
 fn story_of(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
         Mutant::BelieveSolePeer => repair::a_node_that_has_lost_its_only_hash_believes_no_wrong_last_copy,
@@ -34,6 +34,7 @@ fn story_of(mutant: Mutant) -> Option<fn()> {
         Mutant::BelieveDonorOnce => faults::a_value_that_was_listed_without_a_hash_is_not_taken_from_one_reply,
         Mutant::TrimUnchecked | Mutant::TrimDamaged => trim::a_trim_ends_before_the_first_damaged_file_whether_or_not_the_disk_is_short,
         Mutant::DeleteNeededLog => trim::an_emptied_log_goes_only_once_the_state_has_been_found_to_need_none_of_it,
+        Mutant::LookupShowsLaterFlush | Mutant::LookupPassesUnknownTable => resident::every_view_finds_its_own_records_through_flushes_compactions_and_lack_of_memory,
         _ => return None,
     })
 }
