@@ -3,8 +3,8 @@
 //! rustls takes each for a trust anchor, which has neither dates nor constraints. But an authority vouches only
 //! within its own limits, and a certificate that is no authority vouches only for itself.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use tokio_rustls::rustls::client::danger::{
     HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
@@ -19,13 +19,8 @@ use tokio_rustls::rustls::{
     SignatureScheme,
 };
 use webpki::{EndEntityCert, VerifiedPath};
-use x509_cert::certificate::{CertificateInner, Raw};
-use x509_cert::der::Decode;
-use x509_cert::der::oid::ObjectIdentifier;
-use x509_cert::der::oid::db::rfc5280::{
-    ANY_EXTENDED_KEY_USAGE, ID_KP_CLIENT_AUTH, ID_KP_SERVER_AUTH,
-};
-use x509_cert::ext::pkix::{BasicConstraints, ExtendedKeyUsage, KeyUsage};
+
+use crate::certificate::{Fields, Powers};
 
 /// The certificates of one file of authorities. It verifies both clients and servers.
 #[derive(Debug)]
@@ -40,55 +35,32 @@ pub struct Authorities {
 #[derive(Debug)]
 struct Listed {
     certificate: CertificateDer<'static>,
-    /// In seconds since 1970.
-    validity: RangeInclusive<u64>,
-    may_sign: bool,
-    /// How many authorities may stand between it and a certificate.
-    intermediates_max: Option<u8>,
-    /// What it may sign for, unless that is anything.
-    purposes: Option<Vec<ObjectIdentifier>>,
+    fields: Fields,
 }
 
-/// What a certificate is shown for.
+/// What a certificate is shown for, and whether an authority may sign for that.
 #[derive(Clone, Copy)]
-struct Purpose(webpki::KeyUsage, ObjectIdentifier);
+struct Purpose(webpki::KeyUsage, fn(&Powers) -> bool);
 
-const CLIENT: Purpose = Purpose(webpki::KeyUsage::client_auth(), ID_KP_CLIENT_AUTH);
-const SERVER: Purpose = Purpose(webpki::KeyUsage::server_auth(), ID_KP_SERVER_AUTH);
+const CLIENT: Purpose = Purpose(webpki::KeyUsage::client_auth(), |it| it.signs_clients);
+const SERVER: Purpose = Purpose(webpki::KeyUsage::server_auth(), |it| it.signs_servers);
 
 impl Listed {
-    fn new(certificate: CertificateDer<'static>) -> Result<Self, x509_cert::der::Error> {
-        // Some authorities have longer serial numbers than RFC 5280 allows.
-        let parsed = CertificateInner::<Raw>::from_der(&certificate)?.tbs_certificate;
-        let constraints = parsed.get::<BasicConstraints>()?.map(|(_, it)| it);
-        // Version 1 has no way to say it.
-        let is_authority = parsed.version == x509_cert::Version::V1
-            || constraints.as_ref().is_some_and(|it| it.ca);
-        let [from, until] = [parsed.validity.not_before, parsed.validity.not_after]
-            .map(|it| it.to_unix_duration().as_secs());
-        Ok(Self {
-            validity: from..=until,
-            may_sign: is_authority
-                && parsed.get::<KeyUsage>()?.is_none_or(|(_, it)| it.key_cert_sign()),
-            intermediates_max: constraints.and_then(|it| it.path_len_constraint),
-            purposes: parsed.get::<ExtendedKeyUsage>()?.map(|(_, it)| it.0),
-            certificate,
-        })
-    }
-
     fn may_vouch_for(&self, path: &VerifiedPath<'_>, purpose: Purpose, now: UnixTime) -> bool {
+        let Fields { not_before, not_after, powers, .. } = &self.fields;
+        let now = SystemTime::UNIX_EPOCH + Duration::from_secs(now.as_secs());
         // As in RFC 5280, an authority's certificate for its own next key does not count.
         let intermediates =
             path.intermediate_certificates().filter(|it| it.subject() != it.issuer()).count();
-        let covers = |it: &ObjectIdentifier| [purpose.1, ANY_EXTENDED_KEY_USAGE].contains(it);
+        let allows = |it: &Powers| {
+            purpose.1(it) && it.intermediates_max.is_none_or(|max| intermediates <= max as usize)
+        };
         self.certificate == path.end_entity().der()
-            || (self.may_sign
+            || (powers.as_ref().is_some_and(allows)
+                && (not_before..=not_after).contains(&&now)
                 && path
                     .intermediate_certificates()
-                    .all(|it| Self::new(it.der().into_owned()).is_ok_and(|it| it.may_sign))
-                && self.validity.contains(&now.as_secs())
-                && self.intermediates_max.is_none_or(|max| intermediates <= max.into())
-                && self.purposes.as_ref().is_none_or(|all| all.iter().any(covers)))
+                    .all(|it| Fields::of(&it.der()).is_some_and(|it| it.powers.is_some())))
     }
 }
 
@@ -101,7 +73,8 @@ impl Authorities {
         let (mut anchors, mut listed) = (RootCertStore::empty(), Vec::new());
         for certificate in certificates {
             anchors.add(certificate.clone())?;
-            listed.push(Listed::new(certificate).map_err(|_| CertificateError::BadEncoding)?);
+            let fields = Fields::of(&certificate).ok_or(CertificateError::BadEncoding)?;
+            listed.push(Listed { certificate, fields });
         }
         Ok(Self { subjects: anchors.subjects(), anchors: anchors.into(), listed, provider })
     }
@@ -132,6 +105,8 @@ impl Authorities {
         purpose: Purpose,
         now: UnixTime,
     ) -> Result<(), Error> {
+        // Its holder would otherwise be let in without its name.
+        Fields::of(shown).ok_or(CertificateError::BadEncoding)?;
         let is_allowed = |path: &VerifiedPath<'_>| {
             let mut all = self.anchors.roots.iter().zip(&self.listed);
             all.any(|(anchor, it)| anchor == path.anchor() && it.may_vouch_for(path, purpose, now))

@@ -10,6 +10,8 @@ mod answers;
 #[cfg(feature = "client")]
 pub mod authorities;
 #[cfg(feature = "client")]
+pub mod certificate;
+#[cfg(feature = "client")]
 mod client;
 #[cfg(feature = "client")]
 mod connection;

@@ -4,9 +4,7 @@ use std::time::SystemTime;
 
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
-use x509_cert::Certificate;
-use x509_cert::der::Decode;
-use x509_cert::der::oid::db::rfc4519::COMMON_NAME;
+use tidemark_etcd::certificate::Fields;
 
 use super::Stream;
 
@@ -15,20 +13,15 @@ use super::Stream;
 pub(crate) struct PeerCertificate {
     /// The peer's own certificate, and then any intermediate ones.
     chain: Vec<CertificateDer<'static>>,
-    common_names: Vec<Vec<u8>>,
+    common_name: Vec<u8>,
     shown_at: SystemTime,
 }
 
 impl PeerCertificate {
     /// Returns `None` for an empty chain.
     pub fn new(chain: Vec<CertificateDer<'static>>) -> Option<Self> {
-        let parsed = Certificate::from_der(chain.first()?).ok();
-        let subject = parsed.iter().flat_map(|it| &it.tbs_certificate.subject.0);
-        let common_names = (subject.flat_map(|part| part.0.iter()))
-            .filter(|attribute| attribute.oid == COMMON_NAME)
-            .map(|attribute| attribute.value.value().to_vec())
-            .collect();
-        Some(Self { chain, common_names, shown_at: SystemTime::now() })
+        let common_name = Fields::of(chain.first()?).map(|it| it.common_name).unwrap_or_default();
+        Some(Self { chain, common_name, shown_at: SystemTime::now() })
     }
 
     /// Returns `None` for a connection in plain text. One under TLS must be mutual.
@@ -50,7 +43,7 @@ impl PeerCertificate {
 
     /// Its common name, which may be empty. Of several it is the last, as in etcd.
     pub fn common_name(&self) -> &[u8] {
-        self.common_names.last().map_or(&[], Vec::as_slice)
+        &self.common_name
     }
 
     pub(super) fn chain(&self) -> &[CertificateDer<'static>] {

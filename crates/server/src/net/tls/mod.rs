@@ -25,13 +25,13 @@ use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use tidemark_etcd::authorities::Authorities;
+use tidemark_etcd::certificate::Name;
 use tidemark_etcd::tls_errors::{explain, explain_io, explain_own};
 use tidemark_kv::auth::Principal;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsStream};
 use tokio_util::either::Either;
-use x509_cert::name::Name;
 
 pub(crate) use self::certificate::PeerCertificate;
 use self::reload::FileContents;
@@ -146,6 +146,7 @@ impl Credentials {
             Some(Validity { from, .. }) if now < from => {
                 Some(format!("it is not valid before {}", humantime::format_rfc3339_seconds(from)))
             }
+            None => Some("its names and dates cannot be read".to_owned()),
             _ => self.mutual.as_ref()?.check_own(&self.chain).err(),
         }
     }

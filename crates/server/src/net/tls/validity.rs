@@ -6,9 +6,7 @@
 use std::time::SystemTime;
 
 use rustls::pki_types::CertificateDer;
-use x509_cert::der::Decode;
-use x509_cert::name::Name;
-use x509_cert::{Certificate, TbsCertificate};
+use tidemark_etcd::certificate::{Fields, Name};
 
 /// The time during which a node's own certificate is valid, with the intermediates that it depends on.
 #[derive(Debug)]
@@ -27,18 +25,18 @@ impl Validity {
     pub fn of_chain(chain: &[CertificateDer<'_>], now: SystemTime) -> Option<Self> {
         let own = parse(chain.get(..1)?).pop()?;
         let others = parse(&chain[1..]);
-        let from = own.validity.not_before.to_system_time();
+        let from = own.not_before;
         let mut validity =
-            Self { from, until: expiry(&own), issuers: Vec::new(), lapsed_issuer: None };
+            Self { from, until: own.not_after, issuers: Vec::new(), lapsed_issuer: None };
         let mut name = &own.issuer;
         while let Some(issuer) = last_to_expire(&others, name)
             && !validity.issuers.contains(name)
         {
-            if expiry(issuer) < now {
+            if issuer.not_after < now {
                 validity.lapsed_issuer = Some(name.clone());
                 break;
             }
-            validity.until = validity.until.min(expiry(issuer));
+            validity.until = validity.until.min(issuer.not_after);
             validity.issuers.push(name.clone());
             name = &issuer.issuer;
         }
@@ -52,7 +50,8 @@ pub(super) fn next_expiry(
     now: SystemTime,
 ) -> Option<SystemTime> {
     let all = parse(authorities);
-    let each = || all.iter().filter_map(|it| last_to_expire(&all, &it.subject)).map(expiry);
+    let each =
+        || all.iter().filter_map(|it| last_to_expire(&all, &it.subject)).map(|it| it.not_after);
     each().filter(|until| now <= *until).min().or_else(|| each().max())
 }
 
@@ -62,17 +61,12 @@ pub(super) fn describe_expiry(until: SystemTime) -> String {
 }
 
 /// Leaves out any certificate that cannot be parsed.
-fn parse(certificates: &[CertificateDer<'_>]) -> Vec<TbsCertificate> {
-    let parsed = certificates.iter().filter_map(|it| Certificate::from_der(it).ok());
-    parsed.map(|it| it.tbs_certificate).collect()
+fn parse(certificates: &[CertificateDer<'_>]) -> Vec<Fields> {
+    certificates.iter().filter_map(|it| Fields::of(it)).collect()
 }
 
-fn last_to_expire<'a>(among: &'a [TbsCertificate], subject: &Name) -> Option<&'a TbsCertificate> {
-    among.iter().filter(|it| it.subject == *subject).max_by_key(|it| expiry(it))
-}
-
-fn expiry(certificate: &TbsCertificate) -> SystemTime {
-    certificate.validity.not_after.to_system_time()
+fn last_to_expire<'a>(among: &'a [Fields], subject: &Name) -> Option<&'a Fields> {
+    among.iter().filter(|it| it.subject == *subject).max_by_key(|it| it.not_after)
 }
 
 #[cfg(test)]
