@@ -7,6 +7,11 @@ use std::time::{Duration, Instant};
 /// until it lacks one of the second. Writing ahead shortens the syncs, which must not end it.
 const NARROW_FROM: (f64, f64) = (4e-3, 256e3);
 const NARROW_UNTIL: (f64, f64) = (1.5e-3, 96e3);
+/// Writing ahead fills the few idle round trips of a sync, so it ends this long after the sync began.
+///
+/// A disk that is short of requests has slow and large syncs too. If pieces went on for as long as a sync took, each
+/// would make the next sync longer, and the backlog would grow without end. See journal/decisions/570-few-requests-a-second.md.
+const WRITE_AHEAD_TIME: Duration = Duration::from_millis(8);
 /// The weight of one sync in those means.
 const WEIGHT: f64 = 1.0 / 16.0;
 
@@ -26,6 +31,7 @@ pub struct SyncTotals {
 pub(crate) struct SyncClock {
     ended: SyncTotals,
     began: Option<Instant>,
+    last_began: Option<Instant>,
     mean_seconds: f64,
     mean_bytes: f64,
     is_narrow: bool,
@@ -34,6 +40,7 @@ pub(crate) struct SyncClock {
 impl SyncClock {
     pub fn begin(&mut self, now: Instant) {
         self.began = Some(now);
+        self.last_began = self.began;
     }
 
     /// Returns how long the sync took.
@@ -54,6 +61,11 @@ impl SyncClock {
     /// Whether the recent syncs were both slow and large.
     pub fn is_disk_narrow(&self) -> bool {
         self.is_narrow
+    }
+
+    /// Whether a piece that is sent now may still keep a narrow disk from idling.
+    pub fn is_early_in_sync(&self, now: Instant) -> bool {
+        self.last_began.is_some_and(|began| now < began + WRITE_AHEAD_TIME)
     }
 
     pub fn totals(&self, now: Instant) -> SyncTotals {

@@ -241,6 +241,7 @@ impl Shared {
         let engine = &self.engine;
         if engine.queued_bytes() < WRITE_AHEAD_BYTES
             || engine.handed_over_bytes() >= engine.config.batch_bytes_max
+            || !self.sync_clock.lock().is_early_in_sync(Instant::now())
         {
             self.writer_wakeup.wait(None);
             return Ok(());
