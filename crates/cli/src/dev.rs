@@ -73,6 +73,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let outcome = crate::block_on(async {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        crate::signals::take_over(&[Signal::INT.as_raw(), Signal::TERM.as_raw()]);
         tokio::select! {
             failed = supervise(args, &dir, &mut nodes) => failed,
             _ = interrupt.recv() => Ok(()),

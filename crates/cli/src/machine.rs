@@ -22,6 +22,13 @@ const IDLE_CORES_MAX: f64 = 0.05;
 const BUSY_PAUSE: Duration = Duration::from_millis(25);
 const IDLE_PAUSE: Duration = Duration::from_millis(250);
 
+/// The least memory for a tool that copies a state between directories.
+pub const COPY_BYTES_MIN: u64 = 128 << 20;
+/// The same for a restore, and for a tool that uses an archive, whose objects have 16 MiB each.
+pub const ARCHIVE_BYTES_MIN: u64 = 256 << 20;
+/// No tool takes more than this.
+const TOOL_BYTES_MAX: u64 = 2 << 30;
+
 /// The kernel's table of this many descriptors takes 2 MiB. The blob files of 2 TB need 80,000 or more.
 const RESERVED_DESCRIPTORS_MAX: u64 = 256 << 10;
 
@@ -38,6 +45,24 @@ pub fn tune_process() {
 /// `--memory-limit` has no room for that.
 pub fn keep_no_freed_memory() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+}
+
+/// Fits a tool that handles a state into its cgroup, or refuses one that is smaller than `least_bytes`.
+///
+/// The kernel would kill it without a word, perhaps after hours.
+pub fn fit_tool_into_cgroup(least_bytes: u64) -> anyhow::Result<()> {
+    let allowed_bytes = tidemark_task::cgroup_bytes().unwrap_or(u64::MAX);
+    anyhow::ensure!(
+        allowed_bytes >= least_bytes,
+        "nothing has been done: this command needs {} MiB of memory, and its cgroup allows {} MiB. Give its \
+         container or service more",
+        least_bytes >> 20,
+        allowed_bytes >> 20
+    );
+    if allowed_bytes < TOOL_BYTES_MAX {
+        keep_no_freed_memory();
+    }
+    Ok(())
 }
 
 /// Grows the kernel's table of descriptors now, by using a high one for a moment. It must be called

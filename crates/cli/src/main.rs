@@ -22,6 +22,7 @@ mod recover;
 mod release_spans;
 mod restore;
 mod serve;
+mod signals;
 mod status;
 mod upgrade;
 mod variables;
@@ -86,6 +87,7 @@ fn main() {
     if std::env::args_os().nth(1).is_some_and(|command| command == "serve") {
         hangup::survive().expect("SIGHUP can be handled");
     }
+    signals::restore_defaults().expect("these signals can be handled");
     machine::tune_process();
     // This thread draws the ids of disks, processes and clusters. By itself, fastrand is seeded from the
     // clock alone, so two nodes that started at the same moment would get the same ids.

@@ -39,6 +39,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    crate::machine::fit_tool_into_cgroup(crate::machine::ARCHIVE_BYTES_MIN)?;
     let config = config_as_owner(args.settings)?;
     let _scratch = crate::confine::root_to_node(&config.data_dir, &config.runtime_dir)?;
     let consent =

@@ -89,8 +89,9 @@ impl StopRequest {
         let request = Self::default();
         for signal in [SIGTERM, SIGINT] {
             flag::register(signal, request.has_come.clone())?;
-            flag::register_conditional_default(signal, request.is_fatal.clone())?;
+            crate::signals::end_if(signal, request.is_fatal.clone())?;
         }
+        crate::signals::take_over(&[SIGTERM, SIGINT]);
         Ok(request)
     }
 

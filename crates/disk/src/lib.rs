@@ -3,6 +3,7 @@
 mod aligned;
 #[cfg(feature = "test-util")]
 mod fault;
+mod link;
 #[cfg_attr(target_os = "linux", path = "platform/linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "platform/macos.rs")]
 mod platform;
@@ -14,6 +15,7 @@ mod waiting;
 pub use aligned::{AlignedBuf, BLOCK};
 #[cfg(feature = "test-util")]
 pub use fault::{DirImage, Fault, FaultDisk, Restore};
+pub use link::{is_link_refused, link_or_copy};
 pub use real::RealDisk;
 pub use seam::{Disk, File, Lock, OpenMode, Stat};
 pub use typed_path::typed_path;

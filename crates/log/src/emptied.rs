@@ -57,7 +57,7 @@ impl Reader {
             for segment in &list.sealed {
                 let [from, to] =
                     [dir, &unfinished].map(|it| layout::segment_path(it, segment.id.number));
-                match disk.hard_link(&from, &to) {
+                match tidemark_disk::link_or_copy(&**disk, &from, &to).map_err(|(_, error)| error) {
                     // The other segments are still worth keeping, and this one reads as damaged.
                     Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
                     linked => linked.context("link", &from)?,

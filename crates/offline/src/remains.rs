@@ -426,7 +426,7 @@ impl Remains {
         } else {
             replace_state(state_dir, None)?;
         }
-        let store = Store::open(state_dir, StoreConfig::default(), Arc::new(|_| true))?;
+        let store = Store::open(state_dir, StoreConfig::for_tool(), Arc::new(|_| true))?;
         if let Some((first_lost, contested)) = unsure {
             store.note_first_lost(first_lost, contested)?;
         }
@@ -575,7 +575,7 @@ pub(super) fn copy_log_aside(log_dir: &Path, log: &Inspection) -> io::Result<Pat
         let is_sealed = from.extension().is_some_and(|it| it == "seg")
             && log.tail.as_ref().is_none_or(|tail| from < tail.path);
         if is_sealed {
-            fs::hard_link(&from, &to)?;
+            link_or_copy(&from, &to)?;
         } else if fs::metadata(&from)?.is_file() {
             copy_what_can_be_read(&from, &to)?;
         } else if from.ends_with("emptied") {
@@ -586,9 +586,16 @@ pub(super) fn copy_log_aside(log_dir: &Path, log: &Inspection) -> io::Result<Pat
     File::open(log_dir)?.sync_all().map(|()| aside)
 }
 
+fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
+    match fs::hard_link(from, to) {
+        Err(error) if tidemark_disk::is_link_refused(&error) => copy_what_can_be_read(from, to),
+        linked => linked,
+    }
+}
+
 fn link_tree(from: &Path, to: &Path) -> io::Result<()> {
     if !from.is_dir() {
-        return fs::hard_link(from, to);
+        return link_or_copy(from, to);
     }
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {

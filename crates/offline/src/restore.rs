@@ -173,11 +173,9 @@ fn install(
     Ok(store)
 }
 
-/// A restore runs where the node will, so it keeps to the node's `--memory-limit`. It takes up to the store's memory for
-/// what it reads ahead, and up to 400 MB for the values on their way. More than the default gains nothing.
+/// A restore runs where the node will, so it keeps to the node's `--memory-limit`.
 fn store_config(config: &Config) -> StoreConfig {
-    let memory_bytes = config.resident_bytes_max.saturating_sub(512 << 20) / 3 * 2;
-    StoreConfig::with_memory(memory_bytes.clamp(32 << 20, 1 << 30) as usize)
+    StoreConfig::for_tool_within(config.resident_bytes_max)
 }
 
 fn open_store(state_dir: &Path, config: StoreConfig) -> Result<Store, StoreError> {

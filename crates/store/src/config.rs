@@ -84,6 +84,18 @@ impl StoreConfig {
         Self::with_memory(16 * MIB)
     }
 
+    /// A setting for a tool, which keeps to the cgroup of its job.
+    pub fn for_tool() -> Self {
+        Self::for_tool_within(tidemark_task::cgroup_bytes().unwrap_or(u64::MAX))
+    }
+
+    /// A setting for a tool whose whole process may take this much. It takes up to the store's memory for what it reads
+    /// ahead, and up to 400 MB for the values on their way. More than the default gains nothing.
+    pub fn for_tool_within(process_bytes: u64) -> Self {
+        let memory_bytes = process_bytes.saturating_sub(512 << 20) / 3 * 2;
+        Self::with_memory(memory_bytes.clamp(32 << 20, GIB) as usize)
+    }
+
     /// A setting in proportion to `memory_bytes`. It takes at most a quarter of the files that
     /// the process may open, so raise that limit first.
     pub fn with_memory(memory_bytes: usize) -> Self {

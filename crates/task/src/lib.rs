@@ -18,6 +18,7 @@
 //! ```
 
 mod affinity;
+mod cgroup;
 mod giving_way;
 mod limit;
 pub mod messages;
@@ -34,6 +35,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 
 pub use self::affinity::keep_off_disk_interrupts;
+pub use self::cgroup::cgroup_bytes;
 pub use self::giving_way::{give_way, give_way_sometimes, set_giving_way};
 pub use self::limit::{exit_if_it_aborts, is_refusal, refusal, require_threads};
 pub use self::sleeps::Sleeps;

@@ -36,13 +36,14 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
+    crate::machine::fit_tool_into_cgroup(crate::machine::ARCHIVE_BYTES_MIN)?;
     let (archive, manifest) = args.source.open()?;
     let target = archive.target(&manifest, args.until)?;
     let parent = args.work_dir.clone().unwrap_or_else(std::env::temp_dir);
     let work = work_dir::create_in(&parent)
         .with_context(|| format!("cannot write in {}", parent.display()))?;
     let mut building = Building::start(&target);
-    let state = (work.path(), StoreConfig::default());
+    let state = (work.path(), StoreConfig::for_tool());
     let store = build_state(&archive, &target, state, &|_| Ok(()), &mut |step| building.show(step));
     drop(building);
     let count = print(&store.context("the state cannot be built")?, args.prefix.as_bytes())?;

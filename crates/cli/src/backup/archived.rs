@@ -24,6 +24,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const WAIT_TO_TELL: Duration = Duration::from_secs(3);
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
+    crate::machine::fit_tool_into_cgroup(crate::machine::ARCHIVE_BYTES_MIN)?;
     ensure!(!args.local, "--local needs a new directory, and no key");
     ensure!(
         args.base.is_none() && !args.resume,
@@ -39,7 +40,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         keep: args.archive_keep,
         work: work.path().join("base"),
         run_bytes_max: 0,
-        store: StoreConfig::default(),
+        store: StoreConfig::for_tool(),
     })?;
     let runtime = Node::runtime()?;
     let answers = runtime.block_on(answers(&args.endpoints))?;

@@ -84,6 +84,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
         _ => return archived::run(args),
     };
+    crate::machine::fit_tool_into_cgroup(crate::machine::COPY_BYTES_MIN)?;
     ensure!(!backup.exists(), "{} exists: give a new directory", backup.display());
     let parent = backup.parent().context("give a new directory")?;
     let cannot_write = || format!("cannot write in {}", parent.display());

@@ -18,9 +18,10 @@ pub fn hold_off_removal() -> MutexGuard<'static, ()> {
 
 pub fn create_in(parent: &Path) -> io::Result<TempDir> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
-    if !crate::hangup::is_ignored()? {
+    if !crate::signals::is_ignored(SIGHUP)? {
         signals.add_signal(SIGHUP)?;
     }
+    crate::signals::take_over(&[SIGINT, SIGTERM, SIGHUP]);
     let dir = tempfile::Builder::new().prefix("partial-backup-").tempdir_in(parent)?;
     let path = dir.path().to_owned();
     thread::Builder::new().name("signals".into()).spawn(move || {
@@ -30,7 +31,7 @@ pub fn create_in(parent: &Path) -> io::Result<TempDir> {
         while fs::remove_dir_all(&path)
             .is_err_and(|it| it.kind() == io::ErrorKind::DirectoryNotEmpty)
         {}
-        let _ = signal_hook::low_level::emulate_default_handler(signal);
+        crate::signals::die_of(signal);
     })?;
     Ok(dir)
 }

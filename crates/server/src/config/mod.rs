@@ -186,7 +186,7 @@ macro_rules! require {
 impl Config {
     /// Applies the file and the defaults to `settings`, and checks the result.
     pub fn new(settings: Settings) -> Result<Self, ConfigError> {
-        Self::within(settings, memory::cgroup_bytes())
+        Self::within(settings, tidemark_task::cgroup_bytes())
     }
 
     /// The same, for a process whose cgroup allows this much memory.

@@ -75,21 +75,10 @@ pub(crate) fn write_in_pieces(
     file.sync_all().at(path)
 }
 
-/// Gives the durable file `from` the new name `to`, or copies it if that is on another file system.
+/// Gives the durable file `from` the new name `to`, or copies it if it cannot be linked there.
 /// The name is durable once its directory is synced.
 pub(crate) fn link_or_copy(disk: &dyn Disk, from: &Path, to: &Path) -> Result<(), StoreError> {
-    use io::ErrorKind::{CrossesDevices, PermissionDenied, TooManyLinks, Unsupported};
-    match disk.hard_link(from, to) {
-        Err(error)
-            if matches!(
-                error.kind(),
-                CrossesDevices | PermissionDenied | TooManyLinks | Unsupported
-            ) =>
-        {
-            write(disk, to, &disk.read(from).at(from)?)
-        }
-        linked => linked.at(from),
-    }
+    tidemark_disk::link_or_copy(disk, from, to).or_else(|(path, error)| Err(error).at(path))
 }
 
 /// Fills all of `buffer` from `offset`. It is an error if the file ends first.

@@ -33,7 +33,7 @@ impl Store {
         base: Option<&Backup>,
         work: &Path,
     ) -> Result<Backup, StoreError> {
-        let (receiver, factory) = open_work(StateDirectory::new(work), StoreConfig::default())?;
+        let (receiver, factory) = open_work(StateDirectory::new(work), StoreConfig::for_tool())?;
         let open = |base: &Backup| BlobStore::of_backup(base.path(), factory.context.clone());
         let values = base.map(open).transpose()?;
         let held = Held { values: values.as_ref(), rows: None, backup: base };

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Acquire;
 
 use bytes::Bytes;
-use tidemark_disk::{BLOCK, RealDisk};
+use tidemark_disk::{BLOCK, RealDisk, link_or_copy};
 use tidemark_log::{Files, Index};
 
 use super::donors::{Donors, Session};
@@ -52,8 +52,12 @@ pub(super) fn list(
     fs::create_dir(links).at(links)?;
     // `CURRENT` goes first. Whatever it refers to then stays, and the blobs only grow.
     database.rocks.without_deletions(|| {
-        let link = |name: &str| match fs::hard_link(database.path().join(name), links.join(name)) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error).at(links),
+        let link = |name: &str| match link_or_copy(
+            &RealDisk,
+            &database.path().join(name),
+            &links.join(name),
+        ) {
+            Err((_, error)) if error.kind() != ErrorKind::NotFound => Err(error).at(links),
             _ => Ok(()),
         };
         link("CURRENT")?;

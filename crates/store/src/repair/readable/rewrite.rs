@@ -42,7 +42,7 @@ pub(super) fn rewrite(
     tail: Tail<'_>,
     target: &Path,
 ) -> Result<ClusterVersion, StoreError> {
-    let config = StoreConfig::default();
+    let config = StoreConfig::for_tool();
     let cache = options::block_cache(&config);
     create_rows(target, &config, &cache)?;
     let options = options::write_options(&config, &cache).at(target)?;
