@@ -18,7 +18,7 @@ use crate::senders::SenderPool;
 pub struct Plan {
     /// The nodes' client addresses.
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1:2379", value_name = "A,B,...")]
-    #[arg(action = clap::ArgAction::Set)]
+    #[arg(env = "TIDEMARK_ENDPOINTS", action = clap::ArgAction::Set)]
     pub endpoints: Vec<String>,
     /// Writes a second. Reads come on top.
     #[arg(long, default_value_t = 40_000, value_name = "N", value_parser = value_parser!(u64).range(1..))]
@@ -74,13 +74,13 @@ pub struct Plan {
     // about 8% more CPU in an early build. Turn it on if the nodes have --cert-file. See
     // journal/runs/benchmark-runs.md.
     /// Use TLS, and trust the authorities in this file.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, env = "TIDEMARK_CACERT", value_name = "FILE")]
     pub cacert: Option<PathBuf>,
     /// The client's certificate.
-    #[arg(long, value_name = "FILE", requires_all = ["cacert", "key"])]
+    #[arg(long, env = "TIDEMARK_CERT", value_name = "FILE", requires_all = ["cacert", "key"])]
     pub cert: Option<PathBuf>,
     /// The key of the client's certificate.
-    #[arg(long, value_name = "FILE", requires = "cert")]
+    #[arg(long, env = "TIDEMARK_KEY", value_name = "FILE", requires = "cert")]
     pub key: Option<PathBuf>,
     /// The user to log in as, if the cluster has users on.
     #[arg(long, env = "TIDEMARK_USER", hide_env_values = true, value_name = "NAME:PASSWORD")]

@@ -288,7 +288,7 @@ async fn a_certificate_gives_the_same_rights_as_in_grpc() {
         let (client, operator) =
             (curl(certificates.as_client("client")), curl(certificates.as_client("operator")));
         curl(certificates.as_anybody()).request("/version", "", "").await.unwrap_err();
-        assert_eq!(client.request("/version", "", "").await.unwrap().1["etcdcluster"], "3.5.13");
+        assert_eq!(client.request("/version", "", "").await.unwrap().1["etcdcluster"], "3.5.24");
         assert_eq!(client.request("/health", "", "").await.unwrap().1["health"], "true");
         let members = client.call("cluster/member/list", json!({})).await;
         assert_eq!(members["members"][0]["clientURLs"], json!([format!("https://{at}")]));

@@ -62,7 +62,7 @@ async fn routine_calls_succeed_although_they_have_nothing_to_do() {
     let auth: pb::AuthStatusResponse =
         client_of(node).call(method::AUTH_STATUS, &()).await.unwrap();
     assert!(!auth.enabled);
-    assert_says(&node.get("/version").await.unwrap().1, r#""etcdserver":"3.5.13""#);
+    assert_says(&node.get("/version").await.unwrap().1, r#""etcdserver":"3.5.24""#);
 }
 
 #[tokio::test]

@@ -17,9 +17,9 @@ use crate::api::services::hash;
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
 ///
-/// From this one on, Kubernetes relies on requested reports of progress, which must never overtake an event or
+/// kubeadm refuses an earlier one. From 3.5.13 on, Kubernetes relies on requested reports of progress, which must never overtake an event or
 /// precede a watcher's start. It then serves consistent lists from its caches.
-pub(in crate::api) const API_VERSION: &str = "3.5.13";
+pub(in crate::api) const API_VERSION: &str = "3.5.24";
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     Some(match path {
