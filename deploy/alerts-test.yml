@@ -267,3 +267,29 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidemarkHasNoRecentBackup",job="a"}', value: 1 }
           - { labels: '{alertname="TidemarkArchiveHasNoRecentBase",job="b"}', value: 1 }
+
+  - name: of three voters and two learners, the learners are down at first, and later one voter
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidemark",instance="a"}', values: "1x40" }
+      - { series: 'up{job="tidemark",instance="b"}', values: "1x40" }
+      - { series: 'up{job="tidemark",instance="c"}', values: "1x19 0x20" }
+      - { series: 'up{job="tidemark",instance="d"}', values: "0x19 1x20" }
+      - { series: 'up{job="tidemark",instance="e"}', values: "0x19 1x20" }
+      - { series: 'tidemark_ready{job="tidemark",instance="a"}', values: "1x40" }
+      - { series: 'tidemark_ready{job="tidemark",instance="b"}', values: "1x40" }
+      - { series: 'tidemark_ready{job="tidemark",instance="c"}', values: "1x19 stale" }
+      - { series: 'tidemark_ready{job="tidemark",instance="d"}', values: "_x20 1x20" }
+      - { series: 'tidemark_ready{job="tidemark",instance="e"}', values: "_x20 1x20" }
+      - { series: 'tidemark_is_voter{job="tidemark",instance="a"}', values: "1x40" }
+      - { series: 'tidemark_is_voter{job="tidemark",instance="b"}', values: "1x40" }
+      - { series: 'tidemark_is_voter{job="tidemark",instance="d"}', values: "_x20 0x20" }
+      - { series: 'tidemark_is_voter{job="tidemark",instance="e"}', values: "_x20 0x20" }
+      - { series: 'tidemark_voters{job="tidemark",instance="a"}', values: "3x40" }
+    alert_rule_test:
+      - { eval_time: 15m, alertname: TidemarkIsOneFaultFromStopping, exp_alerts: [] }
+      - eval_time: 35m
+        alertname: TidemarkIsOneFaultFromStopping
+        exp_alerts:
+          - exp_labels: { job: tidemark, severity: page }
+            exp_annotations: { summary: tidemark has no member to spare. }

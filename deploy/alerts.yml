@@ -45,11 +45,14 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps data that it gave up. tidemark status names the directories."
+      # Learners make no majority. Where no node says how many vote, every target is taken for a voter.
       - alert: TidemarkIsOneFaultFromStopping
         expr: |
           count by (job) (up{job=~"tidemark.*"})
-          unless sum by (job) (tidemark_ready) > floor(count by (job) (up{job=~"tidemark.*"}) / 2) + 1
-          unless sum by (job) (tidemark_ready) == count by (job) (up{job=~"tidemark.*"})
+          unless sum by (job) (tidemark_ready unless tidemark_is_voter == 0)
+            > floor((max by (job) (tidemark_voters > 0) or count by (job) (up{job=~"tidemark.*"})) / 2) + 1
+          unless sum by (job) (tidemark_ready unless tidemark_is_voter == 0)
+            == (max by (job) (tidemark_voters > 0) or count by (job) (up{job=~"tidemark.*"}))
         for: 5m
         labels: { severity: page }
         annotations:

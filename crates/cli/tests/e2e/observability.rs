@@ -7,7 +7,7 @@ use tidemark_server::config::{Config, Settings};
 
 use crate::cluster::Cluster;
 use crate::gateway::Curl;
-use crate::program::{assert_says, command, eventually, repository, run, tidemark};
+use crate::program::{assert_says, command, etcdctl, eventually, repository, run, tidemark};
 use crate::repair::state_files;
 use crate::tls::Certificates;
 use crate::tools::flip_a_bit;
@@ -33,6 +33,7 @@ async fn metrics_pass_promtool_and_show_the_work_done() {
         let (_, metrics) = leader.get("/metrics").await.unwrap();
         // The first scrape only starts the count of the leases.
         let is_whole = metrics.contains("\ntidemark_leases ")
+            && metrics.contains("\ntidemark_keys 30\n")
             && metrics.contains("\ntidemark_peer_round_trip");
         if is_whole && value(&metrics, "tidemark_index") >= last {
             Ok(metrics)
@@ -53,6 +54,15 @@ async fn metrics_pass_promtool_and_show_the_work_done() {
         assert!(value(&metrics, series) > 0.0, "nothing is recorded in {series}");
     }
     assert!(value(&metrics, "refusals_total{cause=\"invalid\"}") > 0.0);
+    assert_eq!(["is_voter", "voters"].map(|series| value(&metrics, series)), [1.0, 3.0]);
+    assert!(value(&metrics, "cache_bytes") < value(&metrics, "cache_capacity_bytes"));
+    assert!(value(&metrics, "oldest_readable_revision") < last);
+    etcdctl(&leader.client, &format!("compaction {last}")).await.unwrap();
+    eventually("the oldest revision to rise", async || {
+        let (_, metrics) = leader.get("/metrics").await.unwrap();
+        (value(&metrics, "oldest_readable_revision") == last).then_some(()).ok_or(metrics)
+    })
+    .await;
     let cluster_id = leader.status().await.cluster_id;
     assert!(value(&metrics, &format!("cluster_info{{cluster_id=\"{cluster_id:x}\"}}")) > 0.0);
     let (_, followers) = cluster.nodes[cluster.follower().await].get("/metrics").await.unwrap();

@@ -27,9 +27,9 @@ use crate::api::service::long_range::LongRanges;
 use crate::api::service::reads::Reads;
 use crate::api::service::renewals::Renewals;
 use crate::config::Config;
-use crate::observe::lease_count::LeaseCount;
 use crate::observe::metrics::Metrics;
 use crate::observe::slow_log::Subject;
+use crate::observe::state_gauges::StateGauges;
 
 /// The calls of two slow backups are served at a time, if there is memory for them.
 const BACKUP_CALLS_MAX: usize = 2 * tidemark_store::REQUESTS_MAX;
@@ -41,7 +41,7 @@ pub(super) struct Service {
     pub(super) backend: Arc<Backend>,
     pub(super) metrics: Arc<Metrics>,
     pub(super) budget: Arc<Budget>,
-    leases: LeaseCount,
+    state_gauges: StateGauges,
     pub(super) watches: Arc<WatchHub>,
     reads: Reads,
     long_ranges: Arc<LongRanges>,
@@ -88,7 +88,7 @@ impl Service {
         aside.spawn(Arc::clone(&backend).maintain_users_mark(config.data_dir.clone()));
         Self {
             budget,
-            leases: LeaseCount::default(),
+            state_gauges: StateGauges::default(),
             logged_init_token: 0.into(),
             passwords: Passwords::start(&aside),
             renewals: Renewals::start(Arc::clone(&backend), &aside),
@@ -214,10 +214,7 @@ impl Service {
                 watches.lag_entries,
             ),
         ];
-        let leases = self.leases.latest(&self.backend.store);
-        gauges.extend(
-            leases.map(|count| ("leases", "Leases in the state, at an earlier scrape", count)),
-        );
+        gauges.extend(self.state_gauges.latest(&self.backend.store));
         self.metrics.render(self.backend.status.latest(), &gauges)
     }
 

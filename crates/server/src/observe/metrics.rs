@@ -267,7 +267,15 @@ impl Collector for StatusGauges {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let Self(status) = self;
         let transfer = status.transfer.clone().unwrap_or_default();
+        let voters = || status.members.iter().filter(|it| !it.learner);
+        let is_voter = voters().any(|it| it.id == status.member_id);
         for (name, help, value) in [
+            ("is_voter", "1 if this node counts towards a majority.", is_voter.into()),
+            (
+                "voters",
+                "The members that vote, as far as this node knows.",
+                voters().count() as u64,
+            ),
             ("ready", "1 if requests should be served.", status.ready.into()),
             ("is_leader", "1 on the leader.", (status.role == Role::Leader).into()),
             ("has_leader", "1 if a leader is known.", status.leader.is_some().into()),

@@ -3,7 +3,6 @@
 
 pub(crate) mod calls;
 mod histogram;
-pub(crate) mod lease_count;
 pub(crate) mod log_limit;
 pub mod metrics;
 mod process;
@@ -12,4 +11,5 @@ pub(crate) mod set_aside;
 pub(crate) mod shared_status;
 pub(crate) mod slow_log;
 pub(crate) mod stage_timer;
+pub(crate) mod state_gauges;
 pub(crate) mod write_trace;

@@ -41,6 +41,21 @@ impl BlockCache {
         (self.index_bytes.load(Relaxed) / 4 * 5).min(self.grown_bytes_max).max(self.usual_bytes)
     }
 
+    /// The size of the blocks in it.
+    pub fn used_bytes(&self) -> u64 {
+        self.cache.get_usage() as u64
+    }
+
+    /// Its present size.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.cache.capacity() as u64
+    }
+
+    /// The size of all filters and indexes.
+    pub fn index_bytes(&self) -> u64 {
+        self.index_bytes.load(Relaxed)
+    }
+
     /// Frees at once what no longer fits.
     pub fn resize(&self, bytes: u64) {
         if self.cache.capacity() as u64 != bytes {
