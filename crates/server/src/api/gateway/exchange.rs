@@ -72,11 +72,12 @@ impl Exchange {
             discard(body).await;
             return writer.send(true).await;
         }
-        let (outcome, is_stream) = match self.method() {
+        let outcome = match self.method() {
             Ok((path, method)) => {
-                (self.call(path, &method, body, writer).await, method.is_server_streaming())
+                writer.is_stream = method.is_server_streaming();
+                self.call(path, &method, body, writer).await
             }
-            Err(error) => (Err(error), false),
+            Err(error) => Err(error),
         };
         if let Err(error) = outcome {
             match &mut writer.head {
@@ -88,7 +89,7 @@ impl Exchange {
                 None if writer.is_within_message => return,
                 None => {}
             }
-            writer.text = if is_stream { error.to_line() } else { error.to_json() }.into();
+            writer.text = if writer.is_stream { error.to_line() } else { error.to_json() }.into();
         }
         writer.send(true).await;
     }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use http::{Request, Response};
+use http::header::USER_AGENT;
+use http::{HeaderMap, Request, Response, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http1;
@@ -74,6 +75,7 @@ async fn answer(
     if is_deterred(head.uri.path(), &bridge.dispatcher.service.backend.status) {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
+    let is_patroni = is_patroni(&head.headers);
     let (head, frames) = match Exchange::admit(&bridge, head) {
         Ok(exchange) => {
             let body = body.into_data_stream().map_err(|_| Failure::Abandoned);
@@ -86,6 +88,11 @@ async fn answer(
             (json_head(error.http), stream::iter([Ok(Frame::data(text))]).boxed())
         }
     };
+    // A node that is cut off answers in time, but only with errors. Any other client is better served by those.
+    let is_cut_off = || !bridge.dispatcher.service.backend.status.has_leader();
+    if is_patroni && head.status() == StatusCode::SERVICE_UNAVAILABLE && is_cut_off() {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
     Ok(head.map(|()| StreamBody::new(frames)))
 }
 
@@ -95,6 +102,10 @@ async fn answer(
 /// its database down.
 fn is_deterred(path: &str, status: &SharedStatus) -> bool {
     status.deters_clients() && routes::grpc_path(path).is_some_and(|it| it != method::STATUS)
+}
+
+fn is_patroni(headers: &HeaderMap) -> bool {
+    headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"Patroni/"))
 }
 
 /// An error among these makes hyper close the connection without the last chunk.

@@ -106,6 +106,8 @@ pub(super) struct Writer {
     pub text: Vec<u8>,
     /// Whether the last part has ended within a message.
     pub is_within_message: bool,
+    /// Whether the method streams its replies. Those come in chunks even if one is all, since Patroni reads no other.
+    pub is_stream: bool,
     /// It covers the text, in the pool of the replies that the text replaces.
     pub charge: Charge,
     permits: Arc<Semaphore>,
@@ -122,6 +124,7 @@ impl Writer {
             head: Some(json_head(StatusCode::OK)),
             text: Vec::new(),
             is_within_message: false,
+            is_stream: false,
             charge,
             permits: Arc::new(Semaphore::new(BATCHES_UNSENT_MAX)),
             parts,
@@ -146,7 +149,7 @@ impl Writer {
         self.charge.await_client(true);
         let permit = Arc::clone(&self.permits).acquire_owned().await.expect("it is never closed");
         let mut head = self.head.take();
-        if let Some(head) = head.as_mut().filter(|_| is_last) {
+        if let Some(head) = head.as_mut().filter(|_| is_last && !self.is_stream) {
             head.headers_mut().insert(CONTENT_LENGTH, self.text.len().into());
         }
         let next = self.charge.another();
