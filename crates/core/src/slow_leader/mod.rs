@@ -241,7 +241,7 @@ impl SlowLeaderPolicy {
         let is_leaders = replica.leader().is_some_and(|leader| leader.disk == peer.disk);
         match message {
             PingMessage::Ping { sent, padding } => {
-                if !(is_leaders && self.probes.are_lost()) {
+                if !(is_leaders && self.probes.blame_leader(self.usage.at)) {
                     outbox.send(from.clone(), PeerMessage::Ping(PingMessage::Pong { sent }));
                 }
                 if is_leaders && let Some(probe) = self.probes.next(padding > 0, self.usage.at) {
