@@ -11,6 +11,7 @@ use tidemark_kv::{History, Progress, Quarantine, Table, View, Write, kind};
 use tidemark_log::{Entry, Index, Position};
 
 use super::Store;
+use super::swept::SweepSigns;
 use crate::blobs::BlobBuffer;
 use crate::database::reconciliation::RECONCILED_VERSION;
 use crate::database::renumbering::Renumbering;
@@ -243,8 +244,9 @@ impl Store {
                     .map_err(|error| database.rocks.fail(error))?;
                 database.note_cluster_version(version);
             }
-            let before = progress;
+            let (before, mut signs) = (progress, SweepSigns::default());
             progress.apply(entry, |write| {
+                signs.note(entry.index, &write);
                 blobs.add_write(entry, &write);
                 compacted = write.compaction().or(compacted);
                 write.apply_to(&mut policy);
@@ -263,6 +265,9 @@ impl Store {
                 }
                 Ok::<_, StoreError>(())
             })?;
+            if signs.is_sweep() {
+                self.swept.lock().add(entry);
+            }
             blobs.add_entry(entry);
             landmark_changes(before, progress, |change| {
                 if database.cluster_version() >= ClusterVersion::THIRD {

@@ -9,6 +9,7 @@ mod open;
 mod reconcile;
 mod replace;
 mod replay;
+mod swept;
 mod trim;
 
 use std::path::PathBuf;
@@ -50,6 +51,7 @@ pub struct Store {
     /// The newest view, which also owns the live database.
     view: RwLock<StoreView>,
     stats: Mutex<StoreStats>,
+    swept: Mutex<swept::SweptEntries>,
     /// Whoever changes the state or replaces it holds this lock. The batch is reused by each write.
     writer: Mutex<Batch>,
     checkpoints: Checkpoints,

@@ -84,6 +84,7 @@ impl Store {
             is_own_membership: OnceLock::new(),
             view: RwLock::new(view),
             writer: Mutex::default(),
+            swept: Mutex::default(),
             checkpoints: Checkpoints::new(directory.clone(), deleter.clone())?,
             receiver: StateReceiver::new(directory.clone(), deleter.clone()),
             directory,

@@ -42,6 +42,8 @@ const FILL_BYTES_PER_SEC: f64 = 2e9;
 const PAUSE_MIN_WHILE_FILLING: Duration = Duration::from_millis(2);
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
+/// A sweep goes on between two measurements, and writes less than this in a second.
+const SWEEP_AHEAD_BYTES: u64 = 32 << 20;
 /// How often the state is asked to give space back.
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 /// Once space was short, it is given back for this much longer. Otherwise the work would stop as
@@ -324,8 +326,11 @@ impl Worker {
             self.short_until = Instant::now() + RECLAIM_AFTERWARDS;
         }
         store.set_free_space(state_free_bytes, Instant::now() < self.short_until);
-        let extra_log_bytes =
-            self.extra_log_bytes(budget.spare_bytes(free_bytes), stats.disk_bytes);
+        let extra_log_bytes = self.extra_log_bytes(
+            budget.spare_bytes(free_bytes),
+            stats.disk_bytes,
+            store.swept_log_bytes(),
+        );
         let reading = Reading {
             space,
             free_bytes,
@@ -373,12 +378,16 @@ impl Worker {
         Some(room_bytes + held_bytes.saturating_sub(self.log.upgrade()?.stats().log_bytes))
     }
 
-    fn extra_log_bytes(&self, spare_bytes: u64, state_bytes: u64) -> u64 {
+    fn extra_log_bytes(&self, spare_bytes: u64, state_bytes: u64, swept_bytes: u64) -> u64 {
+        let affordable = |useful_bytes| {
+            retention::affordable_bytes(spare_bytes, useful_bytes, self.config.segment_bytes)
+        };
+        let for_sweeps =
+            (swept_bytes + swept_bytes.min(SWEEP_AHEAD_BYTES)).min(affordable(u64::MAX));
         if !self.config.log_retain_follows_disk {
-            return 0;
+            return for_sweeps;
         }
-        retention::affordable_bytes(spare_bytes, state_bytes, self.config.segment_bytes)
-            .saturating_sub(self.config.log_retain_bytes)
+        affordable(state_bytes).saturating_sub(self.config.log_retain_bytes).max(for_sweeps)
     }
 
     /// Tells the driver if an exhausted node could restart now. `statvfs` knows nothing of quotas
