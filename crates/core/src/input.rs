@@ -27,6 +27,8 @@ pub enum Input<'a, C> {
     /// An attempt to connect to this node, at that address, has ended. If a node of a cluster that was
     /// made from a seed answered, this has it. The host dials again if its lineage may have changed.
     Dialled(&'a Name, &'a str, Option<SeededNode>),
+    /// That attempt has found nothing listening at its address, and began after the last [`Self::StoodStill`].
+    Closed(&'a str),
     /// The host has refused a caller of this name, which may belong to a live cluster, or has been refused by it.
     Refused(&'a Name, RefusedCaller),
     /// A member of a live cluster has called. The leader's host calls each vacant seat for this.

@@ -64,6 +64,8 @@ pub(crate) struct Driver {
     pub scheduling: Scheduling,
     /// Whether the log that this node has missed cannot fit on its full disk, as last found.
     pub lacks_room_for_log: bool,
+    /// When it last found that the process had stood still.
+    pub woke_at: Option<Instant>,
     pub metrics: Arc<Metrics>,
     /// The applied index, for the API server.
     pub applied: watch::Sender<u64>,
@@ -154,7 +156,9 @@ impl Driver {
                 next_round(&mut ticks, &mut inbox, &mut events, has_work, &mut self.polling).await;
             let round = (Instant::now(), SystemTime::now());
             if time_between(std::mem::replace(&mut last_round, round), round) > STANDSTILL + tick {
+                self.woke_at = Some(Instant::now());
                 self.core.handle(Input::StoodStill);
+                self.core.replica().addresses().keys().for_each(|name| self.links.hurry(name));
             }
             self.core.handle(Input::Clock(machine_clock()));
             if ticked {
@@ -417,6 +421,11 @@ impl Driver {
             }
             PeerEvent::Dialled(name, address, found) => {
                 self.core.handle(Input::Dialled(&name, &address, found));
+            }
+            PeerEvent::Closed(address, began) => {
+                if self.woke_at.is_some_and(|at| at <= began) {
+                    self.core.handle(Input::Closed(&address));
+                }
             }
             PeerEvent::Refused(name, refused) => {
                 self.core.handle(Input::Refused(&name, refused));

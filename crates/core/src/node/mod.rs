@@ -90,6 +90,7 @@ impl<C: Client> Core<C> {
                 policy.handle_message(replica, router.outbox(), from, message);
             }
             Input::Message(from, message) => router.handle_message(replica, from, message),
+            Input::Closed(address) => replica.handle_closed(address),
             Input::Dialled(peer, address, found) => replica.handle_dialled(peer, address, found),
             Input::Refused(caller, refused) => replica.handle_refused(caller, refused),
             Input::Invited(caller, invitation) => replica.handle_invitation(caller, invitation),

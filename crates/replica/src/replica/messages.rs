@@ -58,6 +58,11 @@ impl Replica {
         self.reconcile();
     }
 
+    /// Tells the replica that nothing listens at this address, as a dial has shown that began after the last standstill.
+    pub fn handle_closed(&mut self, address: &str) {
+        self.fence.note_closed(&self.cx, address);
+    }
+
     /// Tells the replica that the host has refused a caller that may belong to a live cluster, or was refused.
     pub fn handle_refused(&mut self, caller: &Name, refused: RefusedCaller) {
         self.exchange.note_refused(&self.cx, caller, refused);

@@ -246,7 +246,13 @@ impl Replica {
         if self.fence.is_waking(&self.cx) {
             tracing::warn!("this process has stood still; checking its members before it goes on");
             self.lag = Lag::default();
+            let has_led = self.is_leader();
             self.step_down();
+            if has_led {
+                // It has no leader to wait for, and its pre-vote cannot disturb a successor.
+                let cause = "this node led until it stood still".to_owned();
+                self.election.handle_leader_lost(&mut self.cx, &mut self.rng, cause);
+            }
         }
     }
 

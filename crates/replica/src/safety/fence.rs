@@ -18,7 +18,7 @@
 //!
 //! Each of these leads to a start, at which the node dials every member again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_formats::ClusterVersion;
 use tidemark_mutant::mutant;
@@ -48,6 +48,8 @@ pub(crate) struct Fence {
     dialled: BTreeMap<Name, Dialled>,
     /// The tick at which this process last woke from standing still.
     woke_at: Option<u64>,
+    /// The addresses at which nothing has listened since then.
+    closed: BTreeSet<String>,
 }
 
 impl Fence {
@@ -79,10 +81,18 @@ impl Fence {
 
     pub fn note_standstill(&mut self, now: u64) {
         self.woke_at = Some(now);
+        self.closed.clear();
+    }
+
+    /// The dial must have begun after the last standstill. A successor may have started there since an earlier one.
+    pub fn note_closed(&mut self, cx: &Context, address: &str) {
+        if self.is_waking(cx) {
+            self.closed.insert(address.to_owned());
+        }
     }
 
     /// A node that has stood still waits until every member has answered again. For one that does not,
-    /// it waits for as long as it takes to dial that address again.
+    /// it waits until that address has refused a new connection, or for as long as it takes to dial it again.
     ///
     /// Three machines of five are frozen, and the operator makes a new cluster from the other two.
     /// The three wake, still connected to each other, and would sell a slot before they had redialled.
@@ -90,7 +100,10 @@ impl Fence {
         mutant!(ServeOnWaking => return false);
         self.woke_at.filter(|at| cx.now < at + cx.config.listen_ticks).is_some_and(|at| {
             let mut others = cx.membership().members.iter().filter(|it| it.name != cx.config.name);
-            others.any(|member| !cx.peers.has_echoed(&member.name, at + 1))
+            let is_closed = |member| {
+                self.dialled_at(cx, member).is_some_and(|it| self.closed.contains(&it.address))
+            };
+            others.any(|member| !cx.peers.has_echoed(&member.name, at + 1) && !is_closed(member))
         })
     }
 
@@ -197,6 +210,23 @@ mod tests {
         assert_eq!(secret_at(ClusterVersion::SECOND, None), None);
         assert_eq!(secret_at(ClusterVersion::THIRD, None), Some(cx.config.spare_secret));
         assert_eq!(secret_at(ClusterVersion::THIRD, inherited), inherited);
+    }
+
+    #[test]
+    fn a_wait_after_a_standstill_ends_only_once_each_silent_members_own_address_has_refused() {
+        let (cx, mut fence) = (context(Mode::Strict, 3), Fence::default());
+        let refuse = |fence: &mut Fence, member, address| {
+            fence.note_dialled(&name(member), address, None);
+            fence.note_closed(&cx, address);
+            fence.is_waking(&cx)
+        };
+        for _ in 0..2 {
+            fence.note_standstill(cx.now);
+            assert!(refuse(&mut fence, 1, "n1:1") && refuse(&mut fence, 2, "squatter:1"));
+            assert!(!refuse(&mut fence, 2, "n2:1"));
+        }
+        fence.note_standstill(cx.now);
+        assert!(fence.is_waking(&cx));
     }
 
     #[test]

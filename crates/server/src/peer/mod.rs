@@ -67,6 +67,8 @@ pub(crate) enum PeerEvent {
     Messages(Arc<Peer>, occupants::Admission, Vec<PeerMessage>, OwnedSemaphorePermit),
     /// An attempt to connect to that name, at that address, has ended.
     Dialled(Name, String, Option<SeededNode>),
+    /// That attempt, which began at this time, has found nothing listening at its address.
+    Closed(String, std::time::Instant),
     /// A caller of that name was refused, and may belong to a live cluster. Or that name has refused this node.
     Refused(Name, RefusedCaller),
     /// A member of a live cluster has called this node, which belongs to none.

@@ -325,10 +325,13 @@ impl Keeper {
         if !pause.is_zero() {
             drop(timeout(pause, self.shared.hurry.notified()).await);
         }
-        let mut found = None;
+        let (mut found, began) = (None, std::time::Instant::now());
         let dialled = handshake.dial(name, address, Purpose::Control, &mut found).await;
         self.events.post(PeerEvent::Dialled(name.clone(), address.clone(), found));
         let (control, hello) = dialled.inspect_err(|error| {
+            if error.kind() == io::ErrorKind::ConnectionRefused {
+                self.events.post(PeerEvent::Closed(address.clone(), began));
+            }
             if error.get_ref().is_some_and(<dyn Error + Send + Sync>::is::<TakenForCopy>) {
                 self.events.post(PeerEvent::Refused(name.clone(), RefusedCaller::ThisNode));
             }

@@ -426,6 +426,12 @@ impl World {
             let found = lineage.map(|lineage| SeededNode { lineage });
             let found = found.or_else(|| other.rehearsal.clone());
             process.core.handle(Input::Dialled(&other.name, &address, found));
+            let is_reached = [(process.machine, peer), (peer, process.machine)]
+                .iter()
+                .all(|&(from, to)| !self.network.is_cut(from, to, self.now()));
+            if is_reached && other.process.is_none() && other.rehearsal.is_none() {
+                process.core.handle(Input::Closed(&address));
+            }
         }
         // The server refuses a caller until it has dialled that name itself.
         let caller = other.process.as_ref().map(|it| it.core.replica());

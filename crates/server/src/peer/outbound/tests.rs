@@ -100,7 +100,10 @@ impl Pair {
         loop {
             match soon(self.events.recv()).await.unwrap() {
                 PeerEvent::Unreachable(_, cause) => return cause,
-                event => assert!(matches!(event, PeerEvent::Dialled(..)), "{event:?}"),
+                event => assert!(
+                    matches!(event, PeerEvent::Dialled(..) | PeerEvent::Closed(..)),
+                    "{event:?}"
+                ),
             }
         }
     }
