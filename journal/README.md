@@ -235,6 +235,8 @@ the next number.
 | 362 | [An empty disk wants a name](decisions/362-an-empty-disk-wants-a-name.md) | It takes a shared certificate only under the name in it. |
 | 363 | [Round samples](decisions/363-round-samples.md) | A few hashes show a short fork after any absence. |
 | 412 | [The last losses](decisions/412-the-last-losses.md) | A relaxed leader gives up what only it holds. Round samples are in. What the second recovery would need. |
+| 570 | [The log writes ahead only early in a sync](decisions/570-few-requests-a-second.md) | Volumes of 100 IOPS keep their leader. |
+| 571 | [`Snapshot` streams a base, and `MemberUpdate` is a removal and an addition](decisions/571-snapshot-and-member-update.md) | Neither adds a way to build a state or to keep a vote. |
 
 ## Run logs
 

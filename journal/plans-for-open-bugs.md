@@ -17,8 +17,7 @@ These notes are model-labelled. They come from reading the code, and are untried
 
 - **Kept values** need a put that names its old value instead of carrying it. A row's value is found by the entry that put it, and clears, returns and the collector take that entry for the row's age. So the row needs a second id, in a new format of the state.
   Watchers would have to fetch such a value from the history. Larger entries would not fit the smallest segment.
-- **A watcher that resumes across a large delete** needs the sweep's entries not to count towards `--log-retain`, which would then no longer bound the log.
-  `sweep-outruns-a-watcher` shows it, with 200,000 keys of 1 KB and a small `--memory-limit`.
+- **A watcher that resumes across a large delete and a restart** needs the size of the sweep's entries to be stored, or read from the log again.
 - **Renewals through etcd's proxy** cannot be served. In etcd 3.4, `keepAliveLoop` does not call `withClientAuthToken`, as its watches do. So the proxy sends the same bytes for a holder's renewal as for one by a client without a login.
   Trusting the connection that granted the lease would let every client of the proxy renew it, and a renewal is promised to need the right to the lease's keys.
 - **Python's `etcd3` after a day** shows an expired token on a new connection, just as a thief would. A token that lasts while it is used would fix that, and would bring back [the token that never expired](bugs/a-token-never-expired-on-its-connection.md).

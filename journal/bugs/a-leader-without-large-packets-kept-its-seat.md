@@ -17,4 +17,7 @@ In `half-dead-link-large-in`, service resumes after 5 s.
 **Cost.** Each follower sends 16 KiB whenever the leader asks.
 
 **A regression.** At first any lost connection called for probes. A tester showed that a planned stop then stalled short writes for good, and caused elections, where followers could send no large packets and had needed none (`probes-stall-small-writes`).
-One stop no longer does that. A crash loop, or a long write through such a follower, still can. After one such write, short writes stayed at about 60% of their rate, with no election (`probes-outlast-one-long-write`). The build before this fix kept its rate. Probes would need a connection of their own.
+One stop no longer does that. A long write through such a follower still did. After one such write, short writes stayed at about 60% of their rate, with no election (`probes-outlast-one-long-write`). The build before this fix kept its rate. Each lost probe ended a connection, and so made the leader ask for the next.
+
+We had thought that probes would need a connection of their own. It was enough to break that loop: a follower that has lost two now sends one a minute, and holds back its answers only while the leader has asked within 10 s.
+The case then kept 93% of its rate in the first 5 s, and all of it afterwards. Each later probe still stalls that follower's short writes for one timeout.

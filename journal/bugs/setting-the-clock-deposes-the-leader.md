@@ -1,6 +1,6 @@
 # Setting the time of day ahead deposes the leader
 
-**This is open.** No lease ends early, and nothing is lost.
+No lease ends early, and nothing is lost.
 
 **Found by** a tester of the core: `setting-the-clock-prolongs-a-lease`. Version 0.1 has it too.
 
@@ -8,4 +8,7 @@
 
 **Cause.** The driver takes a step of the time of day for a standstill, and then waits for the member that is down.
 
-**Why it stays.** A hypervisor's freeze may show only in the time of day. A node that ignored it could wake, and sell beside a cluster that has replaced its own. No fix was tried.
+**Fix.** The wait for a member ends once its address has refused a dial that began after the standstill. No successor runs there, and a starting node asks for no more. Any other failure does not count, since the network may not be up yet just after a VM wakes.
+That left the lease at 14.6 s. The node that led now also campaigns as soon as its wait ends.
+
+**What stays.** A hypervisor's freeze may show only in the time of day, so the leader still steps down at each step. A member whose machine is off refuses nothing, and is awaited for 1.5 s as before.

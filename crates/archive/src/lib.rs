@@ -8,6 +8,7 @@
 //! | `writer`, `sweep`, `ledger` | Carry out the actions of an archiver, with the entries and the state of a node. Nothing else here can change an archive |
 //! | `archive`, `runs`, `target`, `verify` | Find a revision or a time, and read the objects that lead to it |
 //! | `base` | Lends the objects to the store, which cuts a state into them and puts it together again |
+//! | `snapshot` | Puts those objects into one file instead, for `etcdctl snapshot save` |
 //! | `format` | The names and the bytes of the objects |
 //! | `seal` | Hashes and encryption |
 //! | `bucket`, `location` | The directory or the bucket |
@@ -21,6 +22,7 @@ mod ledger;
 mod location;
 mod runs;
 mod seal;
+pub mod snapshot;
 mod sweep;
 mod target;
 #[cfg(test)]

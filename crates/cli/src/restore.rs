@@ -10,9 +10,9 @@ use tidemark_archive::{Archive, Location, Until};
 use tidemark_kv::Quarantine;
 use tidemark_log::Index;
 use tidemark_offline::explain;
-use tidemark_offline::restore::{restore, restore_archive};
+use tidemark_offline::restore::{restore, restore_archive, restore_snapshot};
 use tidemark_server::config::{Config, Settings, default_runtime_dir};
-use tidemark_store::{Backup, StoreError};
+use tidemark_store::{Backup, Listing, StoreError};
 use tidemark_task::{errln, outln};
 
 use crate::archive::{Building, Source};
@@ -22,7 +22,7 @@ use crate::recover::NEXT_STEPS;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A directory made by `tidemark backup`, or an archive's directory or `s3://BUCKET/PREFIX`
+    /// A directory made by `tidemark backup`, a file of `etcdctl snapshot save`, or an archive's directory or `s3://BUCKET/PREFIX`
     #[arg(value_name = "URL")]
     backup: Location,
     /// Stop at this revision, or at a time such as 2027-01-10T14:02:00Z [default: the last that an archive has]
@@ -45,6 +45,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let consent =
         Consent { missing_spans: args.missing_spans.unwrap_or(0), warnings: Mutex::default() };
     let (revision, quarantine) = match &args.backup {
+        Location::Directory(path) if path.is_file() => {
+            from_snapshot(path, args.until, &config, &consent)?
+        }
         Location::Directory(path) if !Archive::is_in(path) => {
             from_backup(path, args.until, &config, &consent)?
         }
@@ -78,16 +81,38 @@ fn from_backup(
         Err(StoreError::Format(unknown)) => return Err(unknown.into()),
         loaded => loaded.context("this is not a whole backup, and not an archive")?,
     };
-    let revision = backup.listing().progress.position.index;
+    let revision = revision_of(backup.listing(), until)?;
+    consent.check(&backup).context("nothing has been changed")?;
+    let mut progress = Progress::start("restoring", Some(backup.listing().bytes()));
+    let quarantine = restore(&backup, config, |bytes| progress.advance(bytes));
+    Ok((revision, quarantine.context("the backup cannot be restored")?))
+}
+
+fn from_snapshot(
+    path: &Path,
+    until: Option<Until>,
+    config: &Config,
+    consent: &Consent,
+) -> anyhow::Result<(Index, Quarantine)> {
+    let snapshot = crate::verify::open_snapshot(path).context("nothing has been changed")?;
+    let listing = snapshot.stored().listing();
+    let revision = revision_of(listing, until)?;
+    let mut progress = Progress::start("restoring", Some(listing.bytes()));
+    let check = |backup: &_| consent.check(backup).map_err(|why| format!("{why:#}"));
+    let quarantine =
+        restore_snapshot((&snapshot, path), config, &check, |bytes| progress.advance(bytes));
+    Ok((revision, quarantine.context("the snapshot cannot be restored")?))
+}
+
+/// The revision of a backup, which must be the one that was asked for.
+fn revision_of(listing: &Listing, until: Option<Until>) -> anyhow::Result<Index> {
+    let revision = listing.progress.position.index;
     ensure!(
         until.is_none_or(|it| it == Until::Revision(revision.0)),
         "nothing has been changed: this is a backup of revision {} alone, and --until needs an archive",
         revision.0
     );
-    consent.check(&backup).context("nothing has been changed")?;
-    let mut progress = Progress::start("restoring", Some(backup.listing().bytes()));
-    let quarantine = restore(&backup, config, |bytes| progress.advance(bytes));
-    Ok((revision, quarantine.context("the backup cannot be restored")?))
+    Ok(revision)
 }
 
 fn from_archive(

@@ -5,42 +5,34 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use tidemark_archive::Archive;
+use tidemark_archive::snapshot::Snapshot;
 use tidemark_log::{Inspection, Log, Loss, Position, RealDisk, Verdict};
 use tidemark_server::formats::{self, Entries, FormatError};
 use tidemark_server::seed::refuse_if_unfinished;
 use tidemark_store::{
-    Backup, FormatFileStatus, ReadableState, StoreError, check_state_format, list_of_differences,
+    Backup, FormatFileStatus, ReadableState, StoreConfig, StoreError, check_state_format,
+    list_of_differences,
 };
 use tidemark_task::outln;
 
-use crate::backup::{LostRows, differing, list};
+use crate::backup::{LostRows, differing, list, work_dir};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A stopped node's --data-dir, or a backup
+    /// A stopped node's --data-dir, a backup, or a file of `etcdctl snapshot save`
     dir: PathBuf,
 }
 
 pub fn run(Args { dir }: &Args) -> anyhow::Result<()> {
+    if dir.is_file() {
+        let (snapshot, parent) = (open_snapshot(dir)?, std::env::temp_dir());
+        let work = work_dir::create_in(&parent)
+            .with_context(|| format!("cannot write in {}", parent.display()))?;
+        return check_backup(&snapshot.unpack(StoreConfig::for_tool().memory_bytes, work.path())?);
+    }
     if dir.join(Backup::LISTING).exists() {
-        let backup = Backup::load(dir)?;
-        let lost = crate::backup::verify(&backup)?;
-        let last = backup.listing().progress.position;
-        let values = (!lost.is_empty()).then(|| list(&lost));
-        let rows = LostRows::of(&backup)?.list();
-        let lacking: Vec<_> = values.into_iter().chain(rows).collect();
-        let lacks = lacking.join(". It also lacks ");
-        if differing::is_marked(dir)? {
-            let also = if lacking.is_empty() { "" } else { ". It also lacks " };
-            bail!("the backup restores up to {last}, but {}{also}{lacks}", differing::WARNING);
-        }
-        ensure!(lacking.is_empty(), "the backup restores up to {last}, but it lacks {lacks}");
-        outln!(
-            "The backup is whole, as of revision {}. It holds everything up to {last}",
-            last.index
-        );
-        return Ok(());
+        return check_backup(&Backup::load(dir)?);
     }
     ensure!(!Archive::is_in(dir), "this is an archive: use `tidemark archive verify`");
     refuse_if_unfinished(dir)?;
@@ -188,4 +180,27 @@ fn check_log_continues_state(state: Position, log: &Inspection) -> Option<String
     }
     let term = log.terms.term(state.index).filter(|term| *term != state.term)?;
     Some(format!("the state ends at {state}, where the log has term {term}"))
+}
+
+/// Opens a file of `etcdctl snapshot save`, and checks its hash.
+pub fn open_snapshot(path: &Path) -> anyhow::Result<Snapshot> {
+    let mut progress = Progress::start("reading", path.metadata().ok().map(|it| it.len()));
+    let opened = Snapshot::open(path, &mut |bytes| progress.advance(bytes));
+    opened.with_context(|| format!("cannot use {}", path.display()))
+}
+
+fn check_backup(backup: &Backup) -> anyhow::Result<()> {
+    let lost = crate::backup::verify(backup)?;
+    let last = backup.listing().progress.position;
+    let values = (!lost.is_empty()).then(|| list(&lost));
+    let rows = LostRows::of(backup)?.list();
+    let lacking: Vec<_> = values.into_iter().chain(rows).collect();
+    let lacks = lacking.join(". It also lacks ");
+    if differing::is_marked(backup.path())? {
+        let also = if lacking.is_empty() { "" } else { ". It also lacks " };
+        bail!("the backup restores up to {last}, but {}{also}{lacks}", differing::WARNING);
+    }
+    ensure!(lacking.is_empty(), "the backup restores up to {last}, but it lacks {lacks}");
+    outln!("The backup is whole, as of revision {}. It holds everything up to {last}", last.index);
+    Ok(())
 }

@@ -30,6 +30,8 @@ pub const LEASE_LEASES: &str = "/etcdserverpb.Lease/LeaseLeases";
 pub const MEMBER_ADD: &str = "/etcdserverpb.Cluster/MemberAdd";
 /// `Cluster.MemberRemove`.
 pub const MEMBER_REMOVE: &str = "/etcdserverpb.Cluster/MemberRemove";
+/// `Cluster.MemberUpdate`.
+pub const MEMBER_UPDATE: &str = "/etcdserverpb.Cluster/MemberUpdate";
 /// `Cluster.MemberList`.
 pub const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
 /// `Cluster.MemberPromote`.
@@ -40,6 +42,8 @@ pub const ALARM: &str = "/etcdserverpb.Maintenance/Alarm";
 pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 /// `Maintenance.HashKV`.
 pub const HASH_KV: &str = "/etcdserverpb.Maintenance/HashKV";
+/// `Maintenance.Snapshot`.
+pub const SNAPSHOT: &str = "/etcdserverpb.Maintenance/Snapshot";
 /// `Maintenance.MoveLeader`.
 pub const MOVE_LEADER: &str = "/etcdserverpb.Maintenance/MoveLeader";
 /// `Maintenance.Defragment`.

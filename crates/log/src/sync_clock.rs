@@ -87,6 +87,14 @@ fn a_sync_that_hangs_shows_in_the_totals_before_it_ends() {
 }
 
 #[test]
+fn only_the_start_of_a_long_sync_is_written_ahead() {
+    let (mut clock, now) = (SyncClock::default(), Instant::now());
+    clock.begin(now);
+    let is_early = |millis| clock.is_early_in_sync(now + Duration::from_millis(millis));
+    assert_eq!([0, 7, 10, 400].map(is_early), [true, true, false, false]);
+}
+
+#[test]
 fn a_disk_is_narrow_only_while_syncs_are_both_slow_and_large() {
     let (mut clock, now) = (SyncClock::default(), Instant::now());
     // So many syncs, of these microseconds and kilobytes, and whether the disk then is narrow.

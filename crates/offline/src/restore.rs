@@ -13,12 +13,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tidemark_archive::snapshot::Snapshot;
 use tidemark_archive::{Archive, ArchiveError, Location, Target};
 use tidemark_core::LogDirectory;
 use tidemark_kv::Quarantine;
 use tidemark_log::Index;
 use tidemark_replica::{Membership, Seed};
-use tidemark_server::config::{ARCHIVE_WORK, Config};
+use tidemark_server::config::{ARCHIVE_WORK, Config, SNAPSHOT_WORK};
 use tidemark_server::formats::{self, Entries};
 use tidemark_server::seed::{LogFiles, MARKER, clock, identity_in, refused};
 use tidemark_server::{DirectoryLock, NodeError};
@@ -37,18 +38,45 @@ pub fn restore(
     clock::check_against_backup(backup.path(), std::time::SystemTime::now())?;
     refuse_if_in_the_way(backup.path(), config)?;
     make_seed(config, &backup.listing().encode(), |marker| {
-        install(backup, config, on_bytes).or_else(|error| {
-            if error.is_damage() {
-                // The damage may be in our copy as well as in the backup.
-                marker.start_over(config, &[])?;
-            }
-            Err(error.into())
-        })
+        install_or_start_over(backup, (config, marker), on_bytes)
     })
 }
 
 /// Judges the base of an archive once its tables are here, and before its values are copied.
 pub type CheckBase<'a> = &'a dyn Fn(&Backup) -> Result<(), String>;
+
+/// Like [`restore`], for the `snapshot` in the file at `path`.
+pub fn restore_snapshot(
+    (snapshot, path): (&Snapshot, &Path),
+    config: &Config,
+    check: CheckBase<'_>,
+    on_bytes: impl FnMut(usize) + Send,
+) -> Result<Quarantine, NodeError> {
+    clock::check_against_backup(path, std::time::SystemTime::now())?;
+    refuse_if_in_the_way(path, config)?;
+    make_seed(config, &snapshot.stored().listing().encode(), |marker| {
+        let work = config.snapshot_work_dir();
+        let backup = snapshot.unpack(store_config(config).memory_bytes, &work)?;
+        check(&backup).map_err(|why| refused(&why))?;
+        let store = install_or_start_over(&backup, (config, marker), on_bytes)?;
+        fs::remove_dir_all(&work)?;
+        Ok(store)
+    })
+}
+
+fn install_or_start_over(
+    backup: &Backup,
+    (config, marker): (&Config, &Marker),
+    on_bytes: impl FnMut(usize) + Send,
+) -> Result<Store, NodeError> {
+    install(backup, config, on_bytes).or_else(|error| {
+        if error.is_damage() {
+            // The damage may be in our copy as well as in the backup.
+            marker.start_over(config, &[])?;
+        }
+        Err(error.into())
+    })
+}
 
 /// How far a restore from an archive has got.
 #[derive(Clone, Copy, Debug)]
@@ -184,7 +212,7 @@ fn open_store(state_dir: &Path, config: StoreConfig) -> Result<Store, StoreError
 
 /// Whether a restore replaces what has this name in the state's directory.
 fn is_replaced(name: &str) -> bool {
-    Store::is_own_name(name) || name == ARCHIVE_WORK
+    Store::is_own_name(name) || [ARCHIVE_WORK, SNAPSHOT_WORK].contains(&name)
 }
 
 /// Whether a directory holds no data. A node may have been started on it, or have rejoined.

@@ -32,6 +32,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 const NEEDS_UPGRADE: &str = "nothing is archived until you run `tidemark upgrade finish`";
 
 /// The parts of a node that its archive is written from.
+#[derive(Clone)]
 pub(crate) struct ArchiveSources {
     pub status: Arc<SharedStatus>,
     pub watch_limit: watch::Receiver<Result<WatchLimit, WatchRefusal>>,
@@ -65,7 +66,7 @@ impl Archiving {
         let this = Self::default();
         let Some((writer, location)) = writer.zip(config.archive.clone()) else { return Ok(this) };
         let (shared, is_stopped) = (this.report.clone(), this.is_stopped.clone());
-        let running = Arc::new(Member { sources, data_dir: config.data_dir.clone(), is_stopped });
+        let running = Arc::new(Member { is_stopped, ..Member::new(config, sources) });
         *shared.lock() = Some(Report::default());
         let run = move || {
             let (mut reported_at, mut warned_at) = (Instant::now(), None);
@@ -102,13 +103,18 @@ fn log_alarm(alarm: Option<&str>, warned_at: &mut Option<Instant>) {
     }
 }
 
-struct Member {
+/// This node, as the source of an archive or of a snapshot.
+pub(crate) struct Member {
     sources: ArchiveSources,
     data_dir: PathBuf,
     is_stopped: Arc<AtomicBool>,
 }
 
 impl Member {
+    pub fn new(config: &Config, sources: ArchiveSources) -> Self {
+        Self { sources, data_dir: config.data_dir.clone(), is_stopped: Arc::default() }
+    }
+
     fn needs_upgrade(&self) -> bool {
         let status = self.sources.status.latest();
         status.cluster_id != 0 && status.cluster_version < ClusterVersion::THIRD.0

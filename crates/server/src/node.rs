@@ -11,9 +11,9 @@ use tokio::signal::unix::Signal;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
-use crate::api::backend::Backend;
 use crate::api::backend::logged_policy::LoggedPolicy;
 use crate::api::backend::users::UsersMark;
+use crate::api::backend::{Backend, Snapshots};
 use crate::api::placement::{Answers, ClientThreads};
 use crate::api::probes::Probes;
 use crate::api::{ApiServer, ClientListener};
@@ -83,7 +83,15 @@ impl Node {
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
         let roster = RosterPublisher::new(replica);
         let handshake = Handshake::new(config, replica.identity(), tls.clone(), roster.subscribe());
+        let archive_sources = ArchiveSources {
+            status: status.clone(),
+            watch_limit: watched_limit.clone(),
+            log: log.reader(),
+            store: Arc::downgrade(&store),
+            scheduler: scheduler.clone(),
+        };
         let backend = Backend {
+            snapshots: Snapshots::new(config, archive_sources.clone()),
             calls: inbox.mailbox(Event::Call),
             status: status.clone(),
             applied: applied_watch,
@@ -98,7 +106,7 @@ impl Node {
         let (files, results) = ((&backend.log, &store), inbox.mailbox(Event::CatchUp));
         let catch_up = CatchUp::start(config, &handshake, files, &scheduler, results, background);
         replica.identity().doubt.ack_mark().inspect(|mark| catch_up.restore_tail(*mark));
-        let archiving = Archiving::start(config, archive_writer, archive_sources(&backend))?;
+        let archiving = Archiving::start(config, archive_writer, archive_sources)?;
         let sources = StatusSources {
             archive: archiving.report.clone(),
             store: store.clone(),
@@ -148,6 +156,7 @@ impl Node {
             held_ops: Vec::new(),
             scheduling: Scheduling::default(),
             lacks_room_for_log: false,
+            woke_at: None,
             new_calls: std::collections::VecDeque::new(),
             polling: Polling::for_this_machine(),
             stop: StopProgress::default(),
@@ -239,16 +248,6 @@ fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
     let deadline = Instant::now() + 2 * config.election_timeout;
     while !status.is_ready() && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(2));
-    }
-}
-
-fn archive_sources(backend: &Backend) -> ArchiveSources {
-    ArchiveSources {
-        status: backend.status.clone(),
-        watch_limit: backend.watch_limit.clone(),
-        log: backend.log.clone(),
-        store: Arc::downgrade(&backend.store),
-        scheduler: backend.scheduler.clone(),
     }
 }
 

@@ -152,11 +152,14 @@ impl Config {
             keep: Some(self.archive_keep),
             work: self.archive_work_dir(),
             run_bytes_max: (memory_bytes / 256).clamp(256 << 10, 8 << 20),
-            store: StoreConfig {
-                scheduler: scheduler.clone(),
-                ..StoreConfig::with_memory((memory_bytes / 8).max(16 << 20))
-            },
+            store: self.for_own_backup(scheduler),
         }))
+    }
+
+    /// The settings with which it takes a backup of itself, for an archive or a snapshot.
+    pub(crate) fn for_own_backup(&self, scheduler: &Scheduler) -> StoreConfig {
+        let memory_bytes = (self.cache_limit_bytes as usize / 8).max(16 * MIB);
+        StoreConfig { scheduler: scheduler.clone(), ..StoreConfig::with_memory(memory_bytes) }
     }
 
     /// The settings of its replica.

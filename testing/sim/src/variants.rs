@@ -36,7 +36,7 @@ macro_rules! variants {
 variants! {
     Input<'_, Caller> {
         Call, CallsRefused,
-        Message, Dialled, Refused, Invited, Connected, Disconnected, Unreachable, MessagesLost,
+        Message, Dialled, Closed, Refused, Invited, Connected, Disconnected, Unreachable, MessagesLost,
         Health, ExtraLogBytes, LogOutweighsState, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
         Log, LogRead, LogReadThrottled, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
@@ -51,7 +51,7 @@ variants! {
     }
     Action { Log, Send, Apply, ReadLog, SnapshotState, FetchState, Restart, Quit }
     Operation { Kv, Record, Records, Barrier, PassedRead, Change, MoveLeader, Init, Vouch }
-    Change { Add, Promote, Remove, FinishUpgrade }
+    Change { Add, Promote, Remove, FinishUpgrade, Move }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,
         StillWaiting, StillWorking, EarlyAnswers, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,

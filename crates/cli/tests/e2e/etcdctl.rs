@@ -39,7 +39,7 @@ async fn what_is_not_served_is_a_clear_error() {
     for (arguments, words) in [
         (format!("get key/000001 --rev {past}").as_str(), "compacted"),
         ("get key --rev 999999999", "future revision"),
-        ("member update 1 --peer-urls http://127.0.0.1:1", "MemberUpdate is not served"),
+        ("member update 1 --peer-urls http://127.0.0.1:1", "member not found"),
         ("compaction 999999999", "future revision"),
     ] {
         assert_says(&etcdctl(&cluster.endpoints(), arguments).await.unwrap_err(), words);

@@ -63,6 +63,7 @@ mod runtime_dir;
 mod serving;
 mod slow_leader;
 mod slow_links;
+mod snapshot;
 mod stale_recovery;
 mod starvation;
 mod stock_tools;

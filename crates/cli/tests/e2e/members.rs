@@ -203,3 +203,36 @@ async fn a_restarted_node_lists_no_members_until_it_has_caught_up() {
     cluster.start_all().await;
     assert_eq!(eventually("a list", async || client.member_list().await).await.members().len(), 3);
 }
+
+/// The others keep their command lines, and the member keeps its disk.
+#[tokio::test]
+async fn a_member_is_updated_to_another_address_and_keeps_its_id() {
+    let mut cluster = Cluster::start(3, "").await;
+    cluster.write(5, 300).await;
+    let (at, id) = (cluster.nodes[0].client.clone(), cluster.nodes[2].status().await.member_id);
+    let mut moved = Node::new("n3", cluster.dir.path(), "127.0.0.1", cluster.ports.base + 30);
+    let update = format!("member update {id:x} --peer-urls http://{}", moved.peer);
+    // A script may repeat it.
+    for _ in 0..2 {
+        eventually("an update", async || etcdctl(&at, &update).await).await;
+    }
+    let other = cluster.nodes[1].status().await.member_id;
+    let another = format!("member update {other:x} --peer-urls http://127.0.0.1:1");
+    eventually("a refusal", async || match etcdctl(&at, &another).await {
+        Ok(said) => panic!("a second member moves: {said}"),
+        Err(why) => why.contains("one at a time").then_some(()).ok_or(why),
+    })
+    .await;
+
+    cluster.nodes.remove(2).stop().await;
+    cluster.write(5, 300).await;
+    let (first, second) = (&cluster.nodes[0].peer, &cluster.nodes[1].peer);
+    moved.flags = format!("--join --initial-cluster n1={first},n2={second},n3={}", moved.peer);
+    moved.start();
+    cluster.nodes.push(moved);
+    cluster.nodes[2].await_status("its seat", |it| it.ready && it.member_id == id).await;
+    await_voters(&cluster, 3).await;
+    cluster.nodes[0].kill();
+    cluster.write(5, 300).await;
+    cluster.assert_nothing_is_lost().await;
+}

@@ -37,6 +37,13 @@ pub enum Change {
     Remove(DiskId),
     /// Raise the cluster's version to the latest that its members have.
     FinishUpgrade,
+    /// Remove a seat, and add it again at another address under the same id. Since cluster version 12.
+    Move {
+        /// The seat's id.
+        id: DiskId,
+        /// Where its node will answer.
+        peer_address: String,
+    },
 }
 
 /// Why a change was refused. It did not happen.
@@ -65,6 +72,12 @@ pub enum ChangeError {
     WouldLoseCopies,
     #[error("no majority of the voters would have room for puts; free some disk space first")]
     WouldLoseRoom,
+    #[error(
+        "a member that moves does not vote until it has caught up, so move one at a time: another has yet to join"
+    )]
+    AnotherIsJoining,
+    #[error("the only voter cannot move: add another member first")]
+    SoleVoter,
     #[error("{0}")]
     NotAllUpgraded(String),
 }
@@ -132,12 +145,51 @@ impl<'a> ChangePlanner<'a> {
                     self.check_copies_remain(&removed, &next, state)?;
                 }
             }
+            Change::Move { id, peer_address } => return self.moved(id, peer_address, state, rng),
             Change::FinishUpgrade => {
                 next.version =
                     version::to_finish_with(self.cx).map_err(ChangeError::NotAllUpgraded)?;
             }
         }
         settle_voters_min(&mut next);
+        Ok(next)
+    }
+
+    /// A disk keeps its vote only at its own address, so a move is a removal and an addition, with the checks of both.
+    ///
+    /// A script for etcd updates every member before it restarts any. That would leave a single voter.
+    fn moved(
+        &self,
+        id: DiskId,
+        peer_address: String,
+        state: &StateTracker,
+        rng: &mut Rng,
+    ) -> Result<Membership, ChangeError> {
+        let current = self.cx.membership();
+        let promote = match current.vacancies.iter().find(|it| it.id == id) {
+            Some(vacancy) => vacancy.promote,
+            None => self
+                .find(id)
+                .map(|at| &current.members[at])
+                .map(|it| it.promote || it.role == Role::Voter)?,
+        };
+        match current.seats().find(|(_, address)| is_same_address(address, &peer_address)) {
+            Some((seat, _)) if seat == id => return Ok(current.clone()),
+            Some(_) => return Err(ChangeError::AddressExists),
+            None => {}
+        }
+        let is_voter = current.voters().any(|it| it.public_id() == id);
+        let is_another_joining = current.vacancies.iter().any(|it| it.promote)
+            || current.members.iter().any(|it| it.promote);
+        if is_voter && is_another_joining {
+            return Err(ChangeError::AnotherIsJoining);
+        }
+        if is_voter && current.voters().count() == 1 {
+            return Err(ChangeError::SoleVoter);
+        }
+        let mut next = self.apply(Change::Remove(id), state, rng)?;
+        next.vacancies.push(Vacancy { id, peer_address, promote });
+        next.voters_min = current.voters_min;
         Ok(next)
     }
 
@@ -382,6 +434,25 @@ mod tests {
         let remove = |node| planner.apply(Change::Remove(disk(node)), &state, &mut Rng::new());
         assert_eq!(remove(1), Err(ChangeError::WouldLoseMajority));
         assert_eq!(remove(2).map(|next| next.members.len()), Ok(2));
+    }
+
+    #[test]
+    fn a_seat_moves_under_its_id_if_it_could_be_removed_and_no_other_is_joining() {
+        let mut cx = committed_context();
+        hear(&mut cx, 1, |_| {});
+        let moved = |cx: &Context, node, address: &str| {
+            let change = Change::Move { id: disk(node), peer_address: address.into() };
+            let planner = ChangePlanner::new(cx, Index(8)).unwrap();
+            planner.apply(change, &StateTracker::new(Index(8)), &mut Rng::new())
+        };
+        assert_eq!(moved(&cx, 1, "new:1"), Err(ChangeError::WouldLoseMajority));
+        assert_eq!(moved(&cx, 2, "n1:1"), Err(ChangeError::AddressExists));
+        assert_eq!(moved(&cx, 2, "N2:1").as_ref(), Ok(cx.membership()));
+        cx.identity.membership = moved(&cx, 2, "typo:1").unwrap();
+        assert_eq!(moved(&cx, 1, "other:1"), Err(ChangeError::AnotherIsJoining));
+        let next = moved(&cx, 2, "new:1").unwrap();
+        let vacancy = Vacancy { id: disk(2), peer_address: "new:1".into(), promote: true };
+        assert_eq!((next.voters().count(), next.vacancies), (2, vec![vacancy]));
     }
 
     #[test]

@@ -105,6 +105,7 @@ pub enum Change {
     Promote(DiskId),
     Remove(DiskId),
     FinishUpgrade,
+    Move { id: DiskId, peer_address: String },
 }
 
 impl Carries<crate::Change> for Change {
@@ -114,6 +115,7 @@ impl Carries<crate::Change> for Change {
             crate::Change::Promote(id) => Self::Promote(id),
             crate::Change::Remove(id) => Self::Remove(id),
             crate::Change::FinishUpgrade => Self::FinishUpgrade,
+            crate::Change::Move { id, peer_address } => Self::Move { id, peer_address },
         }
     }
 
@@ -123,6 +125,7 @@ impl Carries<crate::Change> for Change {
             Self::Promote(id) => crate::Change::Promote(id),
             Self::Remove(id) => crate::Change::Remove(id),
             Self::FinishUpgrade => crate::Change::FinishUpgrade,
+            Self::Move { id, peer_address } => crate::Change::Move { id, peer_address },
         }
     }
 }

@@ -25,6 +25,7 @@ use crate::api::backend::users::{Users, UsersMark};
 use crate::api::call::audit;
 use crate::api::call::caller::{Caller, Terms, encoded, mismatched_reply};
 use crate::api::call::requester::Requester;
+pub(crate) use crate::api::services::snapshot::Snapshots;
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
 use crate::peer::Handshake;
@@ -46,6 +47,7 @@ pub(crate) struct Backend {
     pub store: Arc<Store>,
     /// Limits backups, and watchers that read old entries.
     pub scheduler: Scheduler,
+    pub snapshots: Snapshots,
     pub users_mark: UsersMark,
     pub logged_policy: LoggedPolicy,
 }

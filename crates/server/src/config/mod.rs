@@ -39,6 +39,8 @@ const ELECTION_TIMEOUT_MAX: Duration = Duration::from_mins(1);
 
 /// The name of the [`Config::archive_work_dir`].
 pub const ARCHIVE_WORK: &str = "archive.tmp";
+/// The name of the [`Config::snapshot_work_dir`].
+pub const SNAPSHOT_WORK: &str = "snapshot.tmp";
 
 /// Everything that a node is told from outside. [`Settings`] describes each field to operators.
 #[derive(Clone, Debug)]
@@ -333,6 +335,11 @@ impl Config {
     /// Where the tables of a base wait, on their way to or from an archive. They are links to those of the state.
     pub fn archive_work_dir(&self) -> PathBuf {
         self.state_dir().join(ARCHIVE_WORK)
+    }
+
+    /// Likewise for a snapshot that is being sent or restored.
+    pub fn snapshot_work_dir(&self) -> PathBuf {
+        self.state_dir().join(SNAPSHOT_WORK)
     }
 
     /// Where the log lives.

@@ -111,7 +111,7 @@ pub struct Metrics {
     /// Damaged segments and state files found by a read or by the scrub.
     pub corruptions: Counter,
     /// When the last good backup from this process ended, in seconds since 1970.
-    pub(crate) last_backup: Gauge,
+    last_backup: Gauge,
     pub(crate) certificates: CertificateMetrics,
     pub(crate) lease_renewals: Counter,
     pub(crate) calls: CallMetrics,
@@ -149,6 +149,11 @@ impl Metrics {
     /// Records how long a member took to answer a ping.
     pub(crate) fn round_trip(&self, member: &Name, took: Duration) {
         self.round_trips.lock().entry(member.clone()).or_default().observe(took);
+    }
+
+    /// Records that a good backup from this process has just ended.
+    pub(crate) fn note_backup(&self) {
+        self.last_backup.set((tidemark_archive::unix_millis() / 1000).cast_signed());
     }
 
     /// Records an error that the API server has sent to a client.
@@ -266,79 +271,7 @@ struct StatusGauges(Status);
 impl Collector for StatusGauges {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let Self(status) = self;
-        let transfer = status.transfer.clone().unwrap_or_default();
-        let voters = || status.members.iter().filter(|it| !it.learner);
-        let is_voter = voters().any(|it| it.id == status.member_id);
-        for (name, help, value) in [
-            ("is_voter", "1 if this node counts towards a majority.", is_voter.into()),
-            (
-                "voters",
-                "The members that vote, as far as this node knows.",
-                voters().count() as u64,
-            ),
-            ("ready", "1 if requests should be served.", status.ready.into()),
-            ("is_leader", "1 on the leader.", (status.role == Role::Leader).into()),
-            ("has_leader", "1 if a leader is known.", status.leader.is_some().into()),
-            (
-                "cluster_version",
-                "The version that chooses the formats which members write.",
-                status.cluster_version.into(),
-            ),
-            (
-                "program_version",
-                "The latest cluster version that this program has.",
-                status.program_version.into(),
-            ),
-            ("doubt", "1 while the log may have lost acknowledged entries.", status.doubt.into()),
-            (
-                "possible_loss",
-                "1 if the cluster may have lost acknowledged writes.",
-                status.possible_loss.is_some().into(),
-            ),
-            ("halted", "1 if this node has stopped serving for good.", status.halted.into()),
-            ("set_aside_bytes", "Logs and states that were set aside.", status.set_aside_bytes),
-            ("disk_free_bytes", "The free space on the node's disk.", status.disk_free_bytes),
-            (
-                "disk_reserve_bytes",
-                "The free space that raises NOSPACE.",
-                status.disk_reserve_bytes,
-            ),
-            (
-                "nospace_alarm",
-                "1 while this node is below its reserve.",
-                status.nospace_alarm.into(),
-            ),
-            ("puts_refused", "1 while no majority has room for puts.", status.puts_refused.into()),
-            ("state_stalled", "1 while work on the state hangs.", status.state_stalled.into()),
-            ("damaged_files", "Blob files that have yet to be repaired.", status.damaged_files),
-            ("missing_values", "Damaged values that no peer has supplied.", status.missing_values),
-            ("lost_values", "Values that are damaged on every member.", status.lost_values),
-            ("differing_rows", "Rows that differ from another member's.", status.differing_rows),
-            ("term", "The highest durable term.", status.term),
-            ("first_index", "The oldest entry in the log.", status.first_index),
-            ("written_index", "The last entry in the page cache.", status.written_index),
-            ("durable_index", "The last entry synced on this node.", status.durable_index),
-            ("committed_index", "The last entry known to be committed.", status.committed_index),
-            ("applied_index", "The last entry in the state.", status.applied_index),
-            ("tidemark_index", "The last entry durable on a majority.", status.tidemark_index),
-            ("state_flushed_index", "The last entry in the snapshot.", status.state_flushed_index),
-            ("state_bytes", "The size of the state on disk.", status.state_bytes),
-            (
-                "collection_debt_bytes",
-                "How far garbage collection is behind the writes.",
-                status.collection_debt_bytes,
-            ),
-            ("fetched_bytes", "Received in state transfers since the start.", status.fetched_bytes),
-            ("transfer_done_bytes", "Received of the current state transfer.", transfer.bytes_done),
-            (
-                "transfer_size_bytes",
-                "The size of the current state transfer.",
-                transfer.bytes_total,
-            ),
-            ("transfer_checked_bytes", "Read so far to check its rows.", transfer.bytes_checked),
-            ("transfer_check_size_bytes", "All that its check reads.", transfer.bytes_to_check),
-        ] {
-            let value: u64 = value;
+        for (name, help, value) in node_gauges(status) {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
         for (name, help, value) in status.archive.iter().flat_map(archive_gauges) {
@@ -372,6 +305,65 @@ impl Collector for StatusGauges {
         }
         Ok(())
     }
+}
+
+fn node_gauges(status: &Status) -> Vec<(&'static str, &'static str, u64)> {
+    let transfer = status.transfer.clone().unwrap_or_default();
+    let voters = || status.members.iter().filter(|it| !it.learner);
+    let is_voter = voters().any(|it| it.id == status.member_id);
+    vec![
+        ("is_voter", "1 if this node counts towards a majority.", is_voter.into()),
+        ("voters", "The members that vote, as far as this node knows.", voters().count() as u64),
+        ("ready", "1 if requests should be served.", status.ready.into()),
+        ("is_leader", "1 on the leader.", (status.role == Role::Leader).into()),
+        ("has_leader", "1 if a leader is known.", status.leader.is_some().into()),
+        (
+            "cluster_version",
+            "The version that chooses the formats which members write.",
+            status.cluster_version.into(),
+        ),
+        (
+            "program_version",
+            "The latest cluster version that this program has.",
+            status.program_version.into(),
+        ),
+        ("doubt", "1 while the log may have lost acknowledged entries.", status.doubt.into()),
+        (
+            "possible_loss",
+            "1 if the cluster may have lost acknowledged writes.",
+            status.possible_loss.is_some().into(),
+        ),
+        ("halted", "1 if this node has stopped serving for good.", status.halted.into()),
+        ("set_aside_bytes", "Logs and states that were set aside.", status.set_aside_bytes),
+        ("disk_free_bytes", "The free space on the node's disk.", status.disk_free_bytes),
+        ("disk_reserve_bytes", "The free space that raises NOSPACE.", status.disk_reserve_bytes),
+        ("nospace_alarm", "1 while this node is below its reserve.", status.nospace_alarm.into()),
+        ("puts_refused", "1 while no majority has room for puts.", status.puts_refused.into()),
+        ("state_stalled", "1 while work on the state hangs.", status.state_stalled.into()),
+        ("damaged_files", "Blob files that have yet to be repaired.", status.damaged_files),
+        ("missing_values", "Damaged values that no peer has supplied.", status.missing_values),
+        ("lost_values", "Values that are damaged on every member.", status.lost_values),
+        ("differing_rows", "Rows that differ from another member's.", status.differing_rows),
+        ("term", "The highest durable term.", status.term),
+        ("first_index", "The oldest entry in the log.", status.first_index),
+        ("written_index", "The last entry in the page cache.", status.written_index),
+        ("durable_index", "The last entry synced on this node.", status.durable_index),
+        ("committed_index", "The last entry known to be committed.", status.committed_index),
+        ("applied_index", "The last entry in the state.", status.applied_index),
+        ("tidemark_index", "The last entry durable on a majority.", status.tidemark_index),
+        ("state_flushed_index", "The last entry in the snapshot.", status.state_flushed_index),
+        ("state_bytes", "The size of the state on disk.", status.state_bytes),
+        (
+            "collection_debt_bytes",
+            "How far garbage collection is behind the writes.",
+            status.collection_debt_bytes,
+        ),
+        ("fetched_bytes", "Received in state transfers since the start.", status.fetched_bytes),
+        ("transfer_done_bytes", "Received of the current state transfer.", transfer.bytes_done),
+        ("transfer_size_bytes", "The size of the current state transfer.", transfer.bytes_total),
+        ("transfer_checked_bytes", "Read so far to check its rows.", transfer.bytes_checked),
+        ("transfer_check_size_bytes", "All that its check reads.", transfer.bytes_to_check),
+    ]
 }
 
 /// Only a node that has an archive has these.

@@ -50,7 +50,7 @@ pub fn check_against_backup(backup: &Path, now: SystemTime) -> Result<(), NodeEr
     if backup.metadata().and_then(|it| it.modified()).is_ok_and(|it| it > now + DATE_ERROR_MAX) {
         return Err(refused(&format!(
             "this machine's clock is over a day behind the date of {}. The revisions of a restored cluster \
-             begin at the time of day, so set the clock right. If it is right, `touch` that directory",
+             begin at the time of day, so set the clock right. If it is right, `touch` that backup",
             backup.display()
         )));
     }

@@ -43,6 +43,11 @@ pub trait Objects: Send + Sync {
 pub trait Sink: Objects {
     /// Stores up to 16 MiB durably.
     fn put(&self, bytes: Bytes) -> Result<ObjectId, String>;
+
+    /// Likewise for a blob file's slots. A backup without a base [gets](Objects::get) no other object back.
+    fn put_slots(&self, bytes: Bytes) -> Result<ObjectId, String> {
+        self.put(bytes)
+    }
 }
 
 /// A file that is kept as objects.
@@ -100,6 +105,7 @@ pub(crate) struct Upload {
     size: u64,
     objects: Vec<ObjectId>,
     unsent: Vec<u8>,
+    is_of_slots: bool,
 }
 
 impl Upload {
@@ -121,8 +127,9 @@ impl Upload {
     }
 
     fn send(&mut self, sink: &dyn Sink) -> io::Result<()> {
-        let id = sink.put(std::mem::take(&mut self.unsent).into()).map_err(ObjectFailure)?;
-        self.objects.push(id);
+        let bytes = std::mem::take(&mut self.unsent).into();
+        let id = if self.is_of_slots { sink.put_slots(bytes) } else { sink.put(bytes) };
+        self.objects.push(id.map_err(ObjectFailure)?);
         Ok(())
     }
 }
@@ -154,7 +161,8 @@ impl Disk for ObjectDisk {
             (Some(stub), _) if is_read => Ok(Arc::new(StoredFile { stub: stub.into(), cache })),
             (Some(_), _) => Err(io::ErrorKind::AlreadyExists.into()),
             (None, Some(sink)) if mode == OpenMode::Create && is_blob_file(path) => {
-                let upload = Mutex::new(Some(Upload::default()));
+                let is_of_slots = path.extension().is_some_and(|it| it == "slots");
+                let upload = Mutex::new(Some(Upload { is_of_slots, ..Upload::default() }));
                 Ok(Arc::new(LeavingFile { path: path.to_owned(), sink, upload }))
             }
             (None, _) => RealDisk.open(path, mode),

@@ -23,7 +23,8 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     let mut upgrades = Soak::run(first..first + 300, None, threads(), 1, |_| {});
     assert!(upgrades.failures.is_empty(), "{:#?}", upgrades.failures);
     upgrades.coverage.variants.merge(&soak.coverage.variants);
-    assert_eq!(soak.coverage.variants.missing(), ["Change::FinishUpgrade"]);
+    // A simulated machine has only one address. A move is a removal and an addition, which are both made.
+    assert_eq!(soak.coverage.variants.missing(), ["Change::FinishUpgrade", "Change::Move"]);
     let missing = upgrades.coverage.variants.missing();
     assert!(missing.is_empty(), "no run exercised {missing:?}");
 }

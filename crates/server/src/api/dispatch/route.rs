@@ -77,6 +77,7 @@ pub(in crate::api) fn pool_of(path: &str) -> Pool {
         | method::MEMBER_ADD
         | method::MEMBER_PROMOTE
         | method::MEMBER_REMOVE
+        | method::MEMBER_UPDATE
         | method::MOVE_LEADER => Pool::Urgent,
         _ => Pool::Calls,
     }
@@ -111,8 +112,6 @@ fn other(head: &Parts, needs_leader: bool) -> Handler {
 pub(in crate::api) fn not_served(path: &str) -> Failure {
     let (service, method) = path.rsplit_once('/').unwrap_or_default();
     let why = match (service.trim_start_matches("/etcdserverpb."), method) {
-        ("Cluster", "MemberUpdate") => "MemberUpdate is not served: remove the member and add it",
-        ("Maintenance", "Snapshot") => "Snapshot is not served: use `tidemark backup`",
         ("Maintenance", "Hash") => "Hash is not served: use HashKV",
         _ => "this method is not served: see docs/api.md",
     };

@@ -21,7 +21,7 @@ use crate::blocking;
 /// How long this node may take to apply what was acknowledged before the backup was asked for.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);
 /// A reply takes memory and a permit, so a client may not sit on one.
-const SILENCE_MAX: Duration = Duration::from_mins(1);
+pub(super) const SILENCE_MAX: Duration = Duration::from_mins(1);
 /// A call waits for a permit for longer than another may sit on one.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(80);
 
@@ -40,7 +40,7 @@ pub(in crate::api) async fn start(service: &Arc<Service>, mut call: Call) {
         return replies.end(&outcome);
     }
     if is_finished {
-        service.metrics.last_backup.set((tidemark_archive::unix_millis() / 1000).cast_signed());
+        service.metrics.note_backup();
         return call.answer(&BackupReply::default(), &service.metrics);
     }
     crate::api::call::audit::note_backup(call.requester());
@@ -94,10 +94,7 @@ async fn answer(
     acknowledged: u64,
     replies: &mut Replies,
 ) -> Result<(), Failure> {
-    let mut applied = backend.applied.clone();
-    let caught_up =
-        timeout(CATCH_UP_TIME_MAX, applied.wait_for(|applied| *applied >= acknowledged));
-    let _ = caught_up.await.map(drop);
+    await_applied(backend, acknowledged).await;
     let store = Arc::clone(&backend.store);
     let reply = blocking::run(move || store.answer(&request).encode()).await;
     let reply = reply.map_err(|error| Failure::Unavailable(error.to_string()))?;
@@ -108,6 +105,13 @@ async fn answer(
     // The permits of backups bound their replies, and the call lasts until its own has been sent.
     replies.charge.correct_to(replies.charge.bytes() + frames.len());
     replies.send_covered(frames, batch_permit)
+}
+
+/// Gives the state some time to reach this revision. The store itself refuses a backup if it has not.
+pub(super) async fn await_applied(backend: &Backend, revision: u64) {
+    let mut applied = backend.applied.clone();
+    let caught_up = timeout(CATCH_UP_TIME_MAX, applied.wait_for(|applied| *applied >= revision));
+    let _ = caught_up.await.map(drop);
 }
 
 async fn until_sent(replies: &mut Replies) {

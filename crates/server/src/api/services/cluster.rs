@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidemark_core::status::{MemberStatus, Role};
 use tidemark_core::{CALL_TICKS_MAX, Failure, MemberError, Operation};
 use tidemark_etcd::{method, pb};
+use tidemark_formats::ClusterVersion;
 use tidemark_replica::{Change, DiskId};
 
 use crate::api::call::requester::Requester;
@@ -18,6 +19,7 @@ pub(in crate::api) fn method(path: &str) -> Option<Handler> {
         method::MEMBER_ADD => Handler::unary_for(member_add).changing_cluster(),
         method::MEMBER_PROMOTE => Handler::unary_for(member_promote).changing_cluster(),
         method::MEMBER_REMOVE => Handler::unary_for(member_remove).changing_cluster(),
+        method::MEMBER_UPDATE => Handler::unary_for(member_update).changing_cluster(),
         _ => return None,
     })
 }
@@ -58,19 +60,7 @@ async fn member_add(
     who: Requester,
     request: pb::MemberAddRequest,
 ) -> Result<pb::MemberAddResponse, Failure> {
-    if request.peer_urls.len() > 1 {
-        return Err(Failure::Invalid("give exactly one peer URL".to_owned()));
-    }
-    let peer_address = request.peer_urls.first().and_then(|url| url.parse::<Address>().ok());
-    let peer_address = peer_address.ok_or(MemberError::BadUrls)?;
-    if peer_address.is_unspecified() || peer_address.port == 0 {
-        return Err(Failure::Invalid(format!("nobody can dial {peer_address}")));
-    }
-    if request.peer_urls[0].starts_with("https://") && service.peer_scheme != "https" {
-        let why = "the members do not use TLS: give an http:// URL, or set --peer-cert-file";
-        return Err(Failure::Invalid(why.to_owned()));
-    }
-    let address = peer_address.to_string();
+    let address = peer_address_in(&request.peer_urls, &service)?;
     let add = Change::Add { peer_address: address.clone(), learner: request.is_learner };
     let members = service.backend.admin(&who, Operation::Change(add)).await?;
     let added = members.iter().find(|member| member.peer_address == address).ok_or_else(|| {
@@ -81,6 +71,39 @@ async fn member_add(
         member: Some(describe(&service, added)),
         members: describe_all(&service, &members),
     })
+}
+
+fn peer_address_in(urls: &[String], service: &Service) -> Result<String, Failure> {
+    if urls.len() > 1 {
+        return Err(Failure::Invalid("give exactly one peer URL".to_owned()));
+    }
+    let peer_address = urls.first().and_then(|url| url.parse::<Address>().ok());
+    let peer_address = peer_address.ok_or(MemberError::BadUrls)?;
+    if peer_address.is_unspecified() || peer_address.port == 0 {
+        return Err(Failure::Invalid(format!("nobody can dial {peer_address}")));
+    }
+    if urls[0].starts_with("https://") && service.peer_scheme != "https" {
+        let why = "the members do not use TLS: give an http:// URL, or set --peer-cert-file";
+        return Err(Failure::Invalid(why.to_owned()));
+    }
+    Ok(peer_address.to_string())
+}
+
+async fn member_update(
+    service: Arc<Service>,
+    who: Requester,
+    request: pb::MemberUpdateRequest,
+) -> Result<pb::MemberUpdateResponse, Failure> {
+    let peer_address = peer_address_in(&request.peer_urls, &service)?;
+    // A leader of an earlier release could not decode the change.
+    if service.backend.status.membership().version < ClusterVersion::THIRD {
+        return Err(Failure::Rejected(
+            "MemberUpdate needs `tidemark upgrade finish` first".to_owned(),
+        ));
+    }
+    let change = Operation::Change(Change::Move { id: DiskId(request.id), peer_address });
+    let members = describe_all(&service, &service.backend.admin(&who, change).await?);
+    Ok(pb::MemberUpdateResponse { header: Some(service.header()), members })
 }
 
 async fn member_promote(

@@ -13,7 +13,7 @@ use crate::api::call::requester::Requester;
 use crate::api::own::Empty;
 use crate::api::service::Service;
 use crate::api::services::handler::Handler;
-use crate::api::services::hash;
+use crate::api::services::{hash, snapshot};
 
 /// Clients choose what to send by the server's version, so we give that of the API that we follow.
 ///
@@ -34,6 +34,7 @@ pub(in crate::api) fn method(path: &str) -> Option<Handler> {
             ready(Ok(pb::DefragmentResponse { header: Some(service.header()) }))
         }),
         method::HASH_KV => Handler::new(hash::serve),
+        method::SNAPSHOT => Handler::new(snapshot::serve).for_backups(),
         method::MOVE_LEADER => Handler::unary_for(move_leader).changing_cluster(),
         _ => return None,
     })

@@ -1,0 +1,141 @@
+//! `Snapshot`: streams a backup of this node's state as [one file](tidemark_archive::snapshot), which `tidemark restore` reads.
+//!
+//! The node takes it from itself, as it takes a base for an archive. The values go straight to the client.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidemark_archive::{Ledger, snapshot};
+use tidemark_core::Failure;
+use tidemark_etcd::{grpc, pb};
+use tidemark_log::Index;
+use tidemark_store::{Donors, FetchPlan, StateReply, StateRequest, StoreConfig};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
+
+use super::backup;
+use crate::api::call::{BATCHES_UNSENT_MAX, Call, Replies, audit, decode, shutting_down};
+use crate::api::service::Service;
+use crate::archiving::{ArchiveSources, Member};
+use crate::blocking;
+use crate::config::Config;
+
+/// The size of one reply.
+const PIECE_BYTES: usize = 256 << 10;
+/// How long a call waits for the snapshot before it, which may be cleaning up after a client that has left.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// What a node needs for its one snapshot at a time.
+pub(crate) struct Snapshots {
+    member: Arc<Member>,
+    work: PathBuf,
+    config: StoreConfig,
+    turn: Arc<Semaphore>,
+}
+
+impl Snapshots {
+    pub fn new(config: &Config, sources: ArchiveSources) -> Self {
+        let own_backup = config.for_own_backup(&sources.scheduler);
+        let (member, work) = (Arc::new(Member::new(config, sources)), config.snapshot_work_dir());
+        // One that a crash has interrupted may hold tables which the state has replaced since.
+        let _ = fs::remove_dir_all(&work);
+        Self { member, work, config: own_backup, turn: Arc::new(Semaphore::new(1)) }
+    }
+}
+
+pub(in crate::api) async fn serve(service: Arc<Service>, mut call: Call) {
+    if let Err(why) = call.request().await.and_then(decode::flat::<pb::SnapshotRequest>) {
+        return call.fail(&why, &service.metrics);
+    }
+    audit::note_backup(call.requester());
+    let Some((_, mut replies)) = call.into_stream() else { return };
+    // The hash and the copies of large replies would hold up the leases on this thread.
+    service.readers.clone().spawn(async move {
+        let mut stopping = service.stopping.subscribe();
+        let outcome = tokio::select! {
+            outcome = send(&service, &mut replies) => outcome,
+            _ = stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
+        };
+        replies.end(&outcome);
+    });
+}
+
+async fn send(service: &Service, replies: &mut Replies) -> Result<(), Failure> {
+    let Snapshots { member, work, config, turn } = &service.backend.snapshots;
+    let turn =
+        timeout(TURN_WAIT_MAX, Arc::clone(turn).acquire_owned()).await.ok().and_then(Result::ok);
+    let turn = turn
+        .ok_or_else(|| Failure::Unavailable("this node is sending another snapshot".to_owned()))?;
+    let acknowledged = service.backend.latest_revision().await?;
+    backup::await_applied(&service.backend, acknowledged).await;
+
+    let (pieces, mut waiting) = mpsc::channel(1);
+    let source = Source { member: Arc::clone(member), work: work.clone(), pieces: pieces.clone() };
+    let config = config.clone();
+    let output = move |mut bytes: Bytes| {
+        while !bytes.is_empty() {
+            let piece = bytes.split_to(PIECE_BYTES.min(bytes.len()));
+            pieces.blocking_send(piece).map_err(|_| GONE.to_owned())?;
+        }
+        Ok(())
+    };
+    let write = blocking::run(move || {
+        let plan = FetchPlan { at_least: Index(acknowledged), ..FetchPlan::default() };
+        let _ = fs::remove_dir_all(&source.work);
+        let written = snapshot::write(&source, plan, (&source.work, config), Box::new(output));
+        let _ = fs::remove_dir_all(&source.work);
+        drop(turn);
+        written
+    });
+    let write = async {
+        let written = write.await.map_err(|why| Failure::Unavailable(why.to_string()))?;
+        written.map_err(|why| Failure::Rejected(format!("the snapshot has failed: {why}")))
+    };
+    // Its replies cannot be refused, and these are the most that are unsent at a time.
+    let _memory = replies
+        .account
+        .charge(crate::api::budget::Pool::Calls, (BATCHES_UNSENT_MAX + 1) * PIECE_BYTES)?;
+    let pass_on = async {
+        while let Some(blob) = replies.unless_abandoned(waiting.recv()).await? {
+            let permit = timeout(backup::SILENCE_MAX, replies.batch_permit());
+            let permit = replies.unless_abandoned(permit).await?;
+            let permit =
+                permit.map_err(|_| Failure::Unavailable("the client does not read".to_owned()))?;
+            let reply = pb::SnapshotResponse { blob, ..Default::default() };
+            replies.send_covered(grpc::encode(&reply), permit)?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(write, pass_on)?;
+    service.metrics.note_backup();
+    Ok(())
+}
+
+const GONE: &str = "the client has gone";
+
+/// This node as a donor, for as long as the client is there and the disk has room.
+struct Source {
+    member: Arc<Member>,
+    work: PathBuf,
+    pieces: mpsc::Sender<Bytes>,
+}
+
+impl Donors for Source {
+    fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {
+        // A checkpoint that is not released keeps the node's garbage for a minute.
+        if !matches!(request, StateRequest::Release(..)) {
+            if self.pieces.is_closed() {
+                return Err(GONE.to_owned());
+            }
+            self.member.check_room(&self.work)?;
+        }
+        self.member.ask(donor, request)
+    }
+
+    fn local_checkpoint(&self, id: u64) -> Option<PathBuf> {
+        self.member.local_checkpoint(id)
+    }
+}
