@@ -237,6 +237,7 @@ the next number.
 | 412 | [The last losses](decisions/412-the-last-losses.md) | A relaxed leader gives up what only it holds. Round samples are in. What the second recovery would need. |
 | 570 | [The log writes ahead only early in a sync](decisions/570-few-requests-a-second.md) | Volumes of 100 IOPS keep their leader. |
 | 571 | [`Snapshot` streams a base, and `MemberUpdate` is a removal and an addition](decisions/571-snapshot-and-member-update.md) | Neither adds a way to build a state or to keep a vote. |
+| 572 | [A preferred follower bids, and zones are only labels](decisions/572-zones-and-leader-priority.md) | Elections know nothing of priorities. A preferred node that gave way rests. |
 
 ## Run logs
 

@@ -28,6 +28,7 @@ mod upgrade;
 mod variables;
 mod verify;
 mod vouch;
+mod zones;
 
 use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};

@@ -234,6 +234,9 @@ fn remarks_on_cluster(rows: &[Row]) -> Vec<String> {
     }];
     let member = || answers().filter(|it| it.cluster_id != 0).max_by_key(|it| it.committed_index);
     remarks.extend(leader.or_else(member).map(crate::upgrade::remark));
+    if let Some(Status { members, .. }) = leader.or_else(member) {
+        remarks.extend(crate::zones::remarks(members, &answers().collect::<Vec<_>>()));
+    }
     if let Some(Status { name, unreachable, .. }) = leader {
         let each = unreachable.iter();
         remarks.extend(each.map(|(peer, why)| format!("{name}: no connection to {peer}: {why}")));

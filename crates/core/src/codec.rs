@@ -394,6 +394,7 @@ mod tests {
                  { running: 4, waiting: 5, rounds_per_second: 6 }, has_overdue_write: true }",
             ),
             (&[15, 3, 1, 0], "Offer { since: 1s }"),
+            (&[15, 4, 9], "Bid { priority: 9 }"),
             (&[18, 5, 12, 3, 4, 1, 5, b'a'], "count: 1, first: Index(6)"),
             (&[&[21, 3, 4, 1, 5][..], &[0; 40]].concat(), "count: 2"),
             (&[16, 5, 6, 7, 8, 1, 0, 0, 0, 1, b'a', 0, 0, 0, 0, 0], "count: 2"),

@@ -42,6 +42,7 @@
 //! | `leases` | On the leader: measures time, and ends the leases whose time is up |
 //! | `admin` | Creates the cluster, and changes its members and its leader |
 //! | `pace`, `slow_leader` | Measure how well a node keeps up, and advise a slow leader to give way |
+//! | `leader_priority` | Advises a leader to hand over to the voter that the operator prefers |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
 //! | `message`, `ping_message`, `replies`, `codec` | Define what nodes send each other, and its bytes |
 //! | [`archive`], [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
@@ -60,6 +61,7 @@ mod failure;
 pub mod first_version;
 mod forwarding;
 mod input;
+mod leader_priority;
 mod leases;
 mod message;
 mod node;

@@ -20,6 +20,8 @@ pub enum PingMessage {
     Challenge { since: Duration, pace: Pace },
     /// The follower has shown that it can.
     Offer { since: Duration },
+    /// The follower has this `--leader-priority`, and is ready to lead. Since cluster version 12.
+    Bid { priority: u32 },
 }
 
 impl PingMessage {

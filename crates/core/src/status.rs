@@ -19,6 +19,10 @@ use crate::first_version::{NOTHING_IS_SERVED, serves_nothing};
 pub struct Status {
     /// Its `--name`.
     pub name: String,
+    /// Its `--zone`.
+    pub zone: Option<String>,
+    /// Its `--leader-priority`.
+    pub leader_priority: u32,
     /// Its member id; 0 until it has one.
     pub member_id: u64,
     /// Its cluster's id; 0 until it has created or joined one.

@@ -11,9 +11,10 @@ use tokio::signal::unix::Signal;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
 
+use crate::api::backend::Backend;
 use crate::api::backend::logged_policy::LoggedPolicy;
+use crate::api::backend::snapshots::Snapshots;
 use crate::api::backend::users::UsersMark;
-use crate::api::backend::{Backend, Snapshots};
 use crate::api::placement::{Answers, ClientThreads};
 use crate::api::probes::Probes;
 use crate::api::{ApiServer, ClientListener};

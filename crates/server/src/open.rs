@@ -57,6 +57,7 @@ pub(crate) fn open(
     if let Some(warning) = missing_volume(identity.mode().is_some() || identity.seed.is_some()) {
         tracing::warn!("{warning}");
     }
+    core.set_leader_priority(config.leader_priority);
     core.expire_leases(config.tick());
     core.add_chore(Sweeping::new(config.tick()));
     if let Some(retention) = config.auto_compaction_retention {

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from cases import case
 from cases.surroundings import AUTHORITY, container_limit, for_host, messages
-from etcd import encode
+from etcd import COUNT_ONLY, encode
 from rig import *
 
 TWO_UNITS = "/C=NO+C=NO/O=Example+O=Example/OU=Ops+OU=Sales"  # what cfssl makes of two entries in "names"
@@ -239,3 +239,27 @@ def bench_reads_the_variables(rig: Rig) -> str:
     status, words = rig.tool("bench", "--rate", 50, "--seconds", 1, *where, wrapper=["env", f"TIDEMARK_ENDPOINTS={n.address}"])
     require(insist(n.etcd.put, "after", "x").revision() > 40, f"it ended with {status}, and has not written there: {words}")
     return "it has written there"
+
+
+@case("snapshot-beside-writes")
+def snapshot_beside_writes(rig: Rig) -> str:
+    """`etcdctl snapshot save` copies 400 MB (disarmed: 16) and 100,000 short keys from a follower with the least memory, while clients
+    overwrite values. The node must keep to its limit, and the file must restore every key."""
+    nodes = rig.cluster(3, memory_limit="256MiB", segment_size=None, log_retain="64MiB")
+    leader, follower, _ = by_role(nodes)
+    fill(leader, 400 if rig.armed else 16)
+    fill_small(leader, 100_000)
+    sold, file = sell(leader), rig.root / "snapshot.db"
+    revision = insist(leader.etcd.put, "mark", "x").revision()
+    saving = subprocess.Popen(["etcdctl", f"--endpoints={follower.address}", "snapshot", "save", file], stderr=subprocess.PIPE, text=True)
+    while saving.poll() is None:
+        churn(leader, 2)
+    require(saving.returncode == 0, saving.communicate()[1][-300:])
+    peak = int(re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{follower.proc.pid}/status").read_text())[0]) >> 10
+    require(peak < 256, f"the node took {peak} MiB")
+    stop(nodes)
+    require(rig.restore(leader, file), leader.says)
+    require(int(re.findall(r"as of revision (\d+)", messages(leader))[-1]) >= revision, "it lacks an acknowledged write")
+    still_shows(rig.boot([leader.among([leader])]), sold)
+    require(insist(leader.etcd.get, "k/", COUNT_ONLY).one(4) == 100_000, "keys are missing")
+    return f"{file.stat().st_size >> 20} MiB were restored, and the node took {peak} MiB"

@@ -46,6 +46,8 @@ pub struct Machine {
     /// Until then the process is frozen, as by SIGSTOP.
     pub paused_until: Time,
     pub io: IoDelays,
+    /// The `--leader-priority` of its next process.
+    pub leader_priority: u32,
     /// What the process is told of the free space on its disk.
     pub space: Space,
     /// The operator gives the next process the wrong `--durability`.
@@ -87,6 +89,7 @@ impl Machine {
             io: IoDelays::default(),
             space: Space::Ample,
             will_be_misconfigured: false,
+            leader_priority: 0,
             cpu: AMPLE_CPU,
             time_of_day: Duration::ZERO,
             lost_time: 0,

@@ -56,7 +56,7 @@ variants! {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,
         StillWaiting, StillWorking, EarlyAnswers, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
     }
-    PingMessage { Ping, Pong, Challenge, Offer }
+    PingMessage { Ping, Pong, Challenge, Offer, Bid }
     MessageKind {
         Status, Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse,
         Vote, VoteResponse, TimeoutNow, Confirm, Confirmed, Recount, Recounted, Shared,

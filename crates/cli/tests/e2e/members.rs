@@ -4,7 +4,7 @@ use tidemark_etcd::{Client, method, pb};
 
 use crate::cluster::Cluster;
 use crate::node::Node;
-use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually};
+use crate::program::{TIME_LIMIT, assert_says, etcdctl, eventually, tidemark};
 
 /// Adds the next node as an operator would, from what etcdctl prints. It is not started.
 pub async fn add_member(cluster: &mut Cluster, flags: &str) -> String {
@@ -235,4 +235,26 @@ async fn a_member_is_updated_to_another_address_and_keeps_its_id() {
     cluster.nodes[0].kill();
     cluster.write(5, 300).await;
     cluster.assert_nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn leadership_goes_to_the_preferred_member_and_the_status_warns_of_its_zone() {
+    let mut cluster = Cluster::start(3, "--zone east").await;
+    let preferred = cluster.follower().await;
+    cluster.nodes[preferred].stop().await;
+    cluster.nodes[preferred].flags += " --zone west --leader-priority 10";
+    cluster.nodes[preferred].start();
+    cluster.write(5, 300).await;
+    cluster.nodes[preferred].await_status("its lead", |it| it.leader == Some(it.member_id)).await;
+    cluster.write(5, 300).await;
+    cluster.assert_nothing_is_lost().await;
+
+    let status = format!("status --endpoints {}", cluster.endpoints());
+    eventually("the warning", async || {
+        let said = tidemark(&status).await?;
+        let is_whole =
+            ["zone east has 2 of the 3 voters", " in west", " has 10"].map(|it| said.contains(it));
+        (is_whole == [true; 3]).then_some(()).ok_or(said)
+    })
+    .await;
 }

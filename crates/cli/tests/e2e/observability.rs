@@ -54,13 +54,15 @@ async fn metrics_pass_promtool_and_show_the_work_done() {
         assert!(value(&metrics, series) > 0.0, "nothing is recorded in {series}");
     }
     assert!(value(&metrics, "refusals_total{cause=\"invalid\"}") > 0.0);
-    assert_eq!(["is_voter", "voters"].map(|series| value(&metrics, series)), [1.0, 3.0]);
+    assert_eq!(["is_voter", "voters"].map(|series| value(&metrics, series) as u64), [1, 3]);
     assert!(value(&metrics, "cache_bytes") < value(&metrics, "cache_capacity_bytes"));
     assert!(value(&metrics, "oldest_readable_revision") < last);
     etcdctl(&leader.client, &format!("compaction {last}")).await.unwrap();
     eventually("the oldest revision to rise", async || {
         let (_, metrics) = leader.get("/metrics").await.unwrap();
-        (value(&metrics, "oldest_readable_revision") == last).then_some(()).ok_or(metrics)
+        (value(&metrics, "oldest_readable_revision") as u64 == last as u64)
+            .then_some(())
+            .ok_or(metrics)
     })
     .await;
     let cluster_id = leader.status().await.cluster_id;

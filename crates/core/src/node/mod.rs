@@ -15,9 +15,11 @@ use crate::chores::{Chore, Chores, Moment};
 use crate::departure::Departure;
 use crate::first_version::serves_nothing;
 use crate::input::Input;
+use crate::leader_priority::LeaderPriority;
 use crate::leases::Expiry;
 use crate::message::PeerMessage;
 use crate::output::Output;
+use crate::ping_message::PingMessage;
 use crate::reply_memory::ReplyMemory;
 use crate::router::Router;
 use crate::slow_leader::{Advice, SlowLeaderPolicy};
@@ -31,6 +33,7 @@ pub struct Core<C> {
     router: Router,
     chores: Chores,
     policy: SlowLeaderPolicy,
+    priority: LeaderPriority,
     /// Empty between polls, and kept for its memory.
     actions: Vec<Action>,
     /// The last [`Output::SnapshotLimit`].
@@ -59,6 +62,7 @@ impl<C: Client> Core<C> {
             router,
             chores: Chores::default(),
             policy: SlowLeaderPolicy::default(),
+            priority: LeaderPriority::default(),
             actions: Vec::new(),
             snapshot_limit: None,
             watch_limit: None,
@@ -78,14 +82,54 @@ impl<C: Client> Core<C> {
         self.add_chore(Expiry::new(tick));
     }
 
+    /// Has leadership come to this node while no other voter that is ready has a higher priority. The default is 0.
+    pub fn set_leader_priority(&mut self, priority: u32) {
+        self.priority.set(priority);
+    }
+
+    fn tick(&mut self) {
+        let Self { replica, admission, router, policy, .. } = self;
+        replica.tick();
+        match policy.tick(replica, router.has_overdue_write(), router.outbox()) {
+            Some(Advice::HandOver(successors)) => _ = replica.hand_over_to_any(&successors),
+            Some(Advice::Abdicate(successors)) => replica.abdicate(&successors),
+            None => {}
+        }
+        let stall = replica.stall().map(|stall| Waiting::Stalled(stall).to_string());
+        let awaits_leader = replica.misses_leader() || policy.is_unsettled();
+        admission.tick(awaits_leader, stall.as_deref());
+        router.tick(replica);
+        if let Some(departure) = &mut self.departure {
+            departure.tick(replica, router);
+        } else {
+            self.tick_priority();
+            self.tick_chores();
+        }
+    }
+
+    fn tick_priority(&mut self) {
+        let Self { replica, router, priority, .. } = self;
+        if priority
+            .tick(replica, router.outbox())
+            .into_iter()
+            .any(|it| replica.hand_over_to_any(&[it]))
+        {
+            tracing::info!("handing over to a voter with a higher --leader-priority");
+            priority.note_handing_over();
+        }
+    }
+
     /// Takes one input. What the host must do about it comes from the next [`Self::poll`].
     // Inlined, so that the host's match and this one fold into one and the input is never built.
     #[inline]
     pub fn handle(&mut self, input: Input<'_, C>) {
-        let Self { replica, admission, router, policy, .. } = self;
+        let Self { replica, admission, router, policy, priority, .. } = self;
         match input {
             Input::Call(call) => admission.receive(call),
 
+            Input::Message(from, PeerMessage::Ping(PingMessage::Bid { priority: bid })) => {
+                priority.handle_bid(replica, from, bid);
+            }
             Input::Message(from, PeerMessage::Ping(message)) => {
                 policy.handle_message(replica, router.outbox(), from, message);
             }
@@ -116,28 +160,13 @@ impl<C: Client> Core<C> {
             Input::Clock(now) => {
                 replica.set_clock(now);
                 policy.set_clock(now);
+                priority.set_clock(now);
                 admission.set_clock(now);
                 router.stopwatch().set_clock(now);
             }
             Input::TimeOfDay(time) => replica.set_time_of_day(time.as_micros() as u64),
             Input::CpuTime(cpu) => policy.set_cpu_time(cpu),
-            Input::Tick => {
-                replica.tick();
-                match policy.tick(replica, router.has_overdue_write(), router.outbox()) {
-                    Some(Advice::HandOver(successors)) => replica.hand_over_to_any(&successors),
-                    Some(Advice::Abdicate(successors)) => replica.abdicate(&successors),
-                    None => {}
-                }
-                let stall = replica.stall().map(|stall| Waiting::Stalled(stall).to_string());
-                let awaits_leader = replica.misses_leader() || policy.is_unsettled();
-                admission.tick(awaits_leader, stall.as_deref());
-                router.tick(replica);
-                if let Some(departure) = &mut self.departure {
-                    departure.tick(replica, router);
-                } else {
-                    self.tick_chores();
-                }
-            }
+            Input::Tick => self.tick(),
             Input::CallsRefused(true) => admission.note_host_full(),
             Input::CallsRefused(false) => {}
             Input::StoodStill => replica.handle_standstill(),

@@ -262,6 +262,7 @@ impl SlowLeaderPolicy {
                     self.begin_trial(replica, outbox);
                 }
             }
+            PingMessage::Bid { .. } => {}
             PingMessage::Offer { since } => {
                 if let Some(challenge) = self.challenge.as_mut().filter(|it| it.since == since) {
                     challenge.offers.push(peer.disk);

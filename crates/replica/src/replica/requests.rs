@@ -145,9 +145,9 @@ impl Replica {
         self.hand_over_if(is_chosen)
     }
 
-    /// Passes leadership to the fittest of these disks, if any can take over.
-    pub fn hand_over_to_any(&mut self, successors: &[DiskId]) {
-        self.hand_over_if(|_, voter| successors.contains(&voter.disk));
+    /// Passes leadership to the fittest of these disks, and returns whether any can take over.
+    pub fn hand_over_to_any(&mut self, successors: &[DiskId]) -> bool {
+        self.hand_over_if(|_, voter| successors.contains(&voter.disk))
     }
 
     /// Asks whichever of these disks has the longest log to campaign at once, without catching up.

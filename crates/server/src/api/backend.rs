@@ -1,6 +1,7 @@
 //! Everything that the API server needs from the rest of the node.
 
 pub(crate) mod logged_policy;
+pub(crate) mod snapshots;
 pub(crate) mod users;
 
 use std::path::PathBuf;
@@ -21,11 +22,11 @@ use tidemark_store::Store;
 use tokio::sync::{oneshot, watch};
 
 use crate::api::backend::logged_policy::LoggedPolicy;
+use crate::api::backend::snapshots::Snapshots;
 use crate::api::backend::users::{Users, UsersMark};
 use crate::api::call::audit;
 use crate::api::call::caller::{Caller, Terms, encoded, mismatched_reply};
 use crate::api::call::requester::Requester;
-pub(crate) use crate::api::services::snapshot::Snapshots;
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
 use crate::peer::Handshake;

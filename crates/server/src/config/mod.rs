@@ -91,6 +91,10 @@ pub struct Config {
     pub cache_limit_bytes: u64,
     /// What to log if the operator has chosen more memory than the process may have.
     pub memory_warning: Option<String>,
+    /// The zone that its machine is in.
+    pub zone: Option<String>,
+    /// The ready voter with the highest leads.
+    pub leader_priority: u32,
     /// How long a leader may be silent.
     pub election_timeout: Duration,
     /// The cap on the rate of catch-up, transfers, backups, watchers and the scrub. With 0 there is none.
@@ -254,6 +258,8 @@ impl Config {
             memory_limit_bytes,
             cache_limit_bytes,
             memory_warning,
+            zone: given.zone,
+            leader_priority: given.leader_priority.unwrap_or(0),
             election_timeout: given.election_timeout.map_or(Duration::from_millis(300), Into::into),
             background_bytes_per_second: bytes(given.background_rate, 768 * MIB),
             scrub_bytes_per_second: given.scrub_rate.map(|rate| rate.as_u64()),
@@ -310,6 +316,10 @@ impl Config {
         require!(
             self.memory_limit_bytes >= BUFFER_BYTES_MIN,
             "--buffer-memory must be at least 16MiB"
+        );
+        require!(
+            self.zone.as_deref().is_none_or(address::is_name),
+            "--zone takes a name of letters, digits, `-`, `_` or `.`, such as eu-west-1a"
         );
         require!(
             (ELECTION_TIMEOUT_MIN..=ELECTION_TIMEOUT_MAX).contains(&self.election_timeout),

@@ -41,6 +41,12 @@ pub struct Settings {
     /// The client address shown in the member list [default: --listen-client]
     #[arg(long, env = "TIDEMARK_ADVERTISE_CLIENT", value_name = "HOST:PORT")]
     pub advertise_client: Option<Url>,
+    /// The zone that this machine is in. `tidemark status` warns if the loss of one would stop the cluster
+    #[arg(long, env = "TIDEMARK_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
+    /// Leadership goes to the ready voter with the highest number [default: 0]
+    #[arg(long, env = "TIDEMARK_LEADER_PRIORITY", value_name = "N")]
+    pub leader_priority: Option<u32>,
     /// Every member's name and peer address, this one included
     #[arg(long, env = "TIDEMARK_INITIAL_CLUSTER", value_name = "NAME=HOST:PORT,...")]
     pub initial_cluster: Option<String>,
@@ -247,7 +253,7 @@ impl Settings {
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level trace_writes receiver_rate disk_reserve
             buffer_memory insecure auto_compaction_retention history_retention slow_request_time
-            archive archive_key_file archive_keep
+            archive archive_key_file archive_keep zone leader_priority
         ))
     }
 

@@ -31,6 +31,8 @@ const WARNING_INTERVAL_TICKS: u64 = 100 * ELECTION_TICKS;
 /// Runs on the driver's thread. It never waits for the disk.
 pub(crate) struct StatusReporter {
     name: String,
+    zone: Option<String>,
+    leader_priority: u32,
     mode: Durability,
     sources: StatusSources,
     status: Arc<SharedStatus>,
@@ -67,6 +69,8 @@ impl StatusReporter {
     ) -> Self {
         Self {
             name: config.name.clone(),
+            zone: config.zone.clone(),
+            leader_priority: config.leader_priority,
             mode: config.durability,
             sources,
             status,
@@ -133,6 +137,8 @@ impl StatusReporter {
     pub fn publish(&self, replica: &Replica) -> Option<String> {
         let mut status = Status::of(replica);
         status.name.clone_from(&self.name);
+        status.zone.clone_from(&self.zone);
+        status.leader_priority = self.leader_priority;
         status.tier = self.mode.into();
 
         let state = self.sources.store.stats();

@@ -161,6 +161,7 @@ impl World {
                 if self.plan.has_clears() {
                     core.add_chore(Sweeping::at_pace(1, 2));
                 }
+                core.set_leader_priority(self.machines[machine].leader_priority);
                 if self.plan.has_leases {
                     core.expire_leases(as_duration(TICK));
                 }

@@ -24,7 +24,11 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     assert!(upgrades.failures.is_empty(), "{:#?}", upgrades.failures);
     upgrades.coverage.variants.merge(&soak.coverage.variants);
     // A simulated machine has only one address. A move is a removal and an addition, which are both made.
-    assert_eq!(soak.coverage.variants.missing(), ["Change::FinishUpgrade", "Change::Move"]);
+    // Only the scenarios give machines a priority.
+    assert_eq!(
+        soak.coverage.variants.missing(),
+        ["Change::FinishUpgrade", "Change::Move", "PingMessage::Bid"]
+    );
     let missing = upgrades.coverage.variants.missing();
     assert!(missing.is_empty(), "no run exercised {missing:?}");
 }

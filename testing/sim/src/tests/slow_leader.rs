@@ -1,4 +1,4 @@
-//! A slow leader gives way, and leadership stays where it is when every node would be as slow.
+//! A slow leader gives way, and leadership stays where it is when every node would be as slow. A preferred node takes it back.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -330,5 +330,51 @@ fn no_back_off_keeps_a_leader_whose_writes_time_out_in_its_queue() {
     let limits = Limits { window_max: 4, ..Plan::limits(64, 64) };
     heals(&Plan { limits, ..Plan::plain(Strict, 5) }, |world| {
         expect_a_narrow_successor_to_give_way(world, NARROW)
+    });
+}
+
+/// Restarts a follower with this priority.
+fn prefer(world: &mut World, machine: usize, priority: u32) -> Checked {
+    world.machines[machine].leader_priority = priority;
+    super::recovery::switch_off(world, &[machine])?;
+    world.boot(machine)
+}
+
+#[test]
+fn leadership_goes_to_the_highest_priority_that_is_up_and_no_write_fails() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [_, first, second, bystander, _] = world.leader_first();
+        prefer(world, second, 5)?;
+        prefer(world, first, 9)?;
+        let expect = |world: &mut World, seconds, leader| {
+            let calls = write_for(world, bystander, seconds * SECOND)?;
+            require!(world.leader() == Some(leader), Liveness, "n{leader} does not lead");
+            expect_success(world, calls)
+        };
+        let term = world.node(bystander).term().0;
+        expect(world, 30, first)?;
+        require!(world.node(bystander).term().0 == term + 1, Liveness, "it took a detour");
+        super::recovery::switch_off(world, &[first])?;
+        world.run_for(70 * SECOND)?;
+        expect(world, 1, second)?;
+        world.boot(first)?;
+        expect(world, 15, first)
+    });
+}
+
+#[test]
+fn a_preferred_node_that_is_too_slow_to_lead_asks_ever_more_seldom() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [_, preferred, bystander] = world.leader_first();
+        prefer(world, preferred, 1)?;
+        world.machines[preferred].cpu = STARVED;
+        let (mut terms, mut leader) = (0, world.leader());
+        for _ in 0..4 * 150 {
+            write_for(world, bystander, SECOND / 4)?;
+            let before = std::mem::replace(&mut leader, world.leader());
+            terms += u32::from(leader == Some(preferred) && before != leader);
+        }
+        require!(terms == 2, Liveness, "it has led {terms} times in 150 s");
+        Ok(())
     });
 }

@@ -15,7 +15,7 @@ pub(super) mod lease;
 pub(super) mod locks;
 pub(super) mod maintenance;
 pub(super) mod node;
-pub(crate) mod snapshot;
+pub(super) mod snapshot;
 pub(super) mod upgrade;
 pub(super) mod vouch;
 pub mod watch;

@@ -12,39 +12,22 @@ use tidemark_archive::{Ledger, snapshot};
 use tidemark_core::Failure;
 use tidemark_etcd::{grpc, pb};
 use tidemark_log::Index;
-use tidemark_store::{Donors, FetchPlan, StateReply, StateRequest, StoreConfig};
-use tokio::sync::{Semaphore, mpsc};
+use tidemark_store::{Donors, FetchPlan, StateReply, StateRequest};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::backup;
+use crate::api::backend::snapshots::Snapshots;
+use crate::api::budget::Pool;
 use crate::api::call::{BATCHES_UNSENT_MAX, Call, Replies, audit, decode, shutting_down};
 use crate::api::service::Service;
-use crate::archiving::{ArchiveSources, Member};
+use crate::archiving::Member;
 use crate::blocking;
-use crate::config::Config;
 
 /// The size of one reply.
 const PIECE_BYTES: usize = 256 << 10;
 /// How long a call waits for the snapshot before it, which may be cleaning up after a client that has left.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
-
-/// What a node needs for its one snapshot at a time.
-pub(crate) struct Snapshots {
-    member: Arc<Member>,
-    work: PathBuf,
-    config: StoreConfig,
-    turn: Arc<Semaphore>,
-}
-
-impl Snapshots {
-    pub fn new(config: &Config, sources: ArchiveSources) -> Self {
-        let own_backup = config.for_own_backup(&sources.scheduler);
-        let (member, work) = (Arc::new(Member::new(config, sources)), config.snapshot_work_dir());
-        // One that a crash has interrupted may hold tables which the state has replaced since.
-        let _ = fs::remove_dir_all(&work);
-        Self { member, work, config: own_backup, turn: Arc::new(Semaphore::new(1)) }
-    }
-}
 
 pub(in crate::api) async fn serve(service: Arc<Service>, mut call: Call) {
     if let Err(why) = call.request().await.and_then(decode::flat::<pb::SnapshotRequest>) {
@@ -95,9 +78,7 @@ async fn send(service: &Service, replies: &mut Replies) -> Result<(), Failure> {
         written.map_err(|why| Failure::Rejected(format!("the snapshot has failed: {why}")))
     };
     // Its replies cannot be refused, and these are the most that are unsent at a time.
-    let _memory = replies
-        .account
-        .charge(crate::api::budget::Pool::Calls, (BATCHES_UNSENT_MAX + 1) * PIECE_BYTES)?;
+    let _memory = replies.account.charge(Pool::Calls, (BATCHES_UNSENT_MAX + 1) * PIECE_BYTES)?;
     let pass_on = async {
         while let Some(blob) = replies.unless_abandoned(waiting.recv()).await? {
             let permit = timeout(backup::SILENCE_MAX, replies.batch_permit());
