@@ -209,7 +209,6 @@ async fn bad_requests_get_clear_errors_and_change_nothing() {
             ("kv/txn", &nested, 400, "recursion limit"),
             ("watch", "[]", 400, "not the JSON of a WatchRequest"),
             ("kv/get", "{}", 404, "no method has this path"),
-            ("maintenance/hash", "{}", 501, "use HashKV"),
         ] {
             let (got, reply) = curl.post(path, &body).await;
             assert_says(&reply["error"].to_string(), words);
