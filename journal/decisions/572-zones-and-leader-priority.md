@@ -12,7 +12,7 @@ An operator moved the leader next to the clients, restarted it, and leadership s
 | The follower bids, and the leader hands over as for `move-leader` | Chosen. It only advises, and adds one message |
 
 The danger is a fight with [the slow leader's policy](../../crates/core/src/slow_leader/mod.rs): the preferred node gives way, and bids again. Only that node knows that it has led and failed, so the pause is its own, and doubles from 1 to 16 minutes.
-In the simulator a starved preferred node leads twice in 150 s. A node that keeps restarting forgets its pause, but bids only after 10 s without trouble.
+In the simulator a starved preferred node leads twice in 110 s. A node that keeps restarting forgets its pause, but bids only after 10 s without trouble.
 
 The leader gathers bids for 2 s, so that of two preferred nodes that return together the higher gets it in one step. No write fails in the simulator's hand-overs. Its random runs give no machine a priority.
 
