@@ -21,7 +21,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 | [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 34 |
 | [A clock or a duration was trusted](#a-clock-or-a-duration-was-trusted) | 13 |
 | [Another program did not do what we assumed](#another-program-did-not-do-what-we-assumed) | 36 |
-| [Input or the surroundings were other than expected](#input-or-the-surroundings-were-other-than-expected) | 15 |
+| [Input or the surroundings were other than expected](#input-or-the-surroundings-were-other-than-expected) | 16 |
 | [Two versions met](#two-versions-met) | 9 |
 | [A status, a message or the manual said the wrong thing](#a-status-a-message-or-the-manual-said-the-wrong-thing) | 30 |
 | [The test was wrong](#the-test-was-wrong) | 8 |
@@ -475,6 +475,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 ## Input or the surroundings were other than expected
 
+- [Faults that users of other stores have reported](faults-of-ordinary-use.md)
 - [A closed standard output changed a command's outcome](a-closed-output-changed-the-outcome.md)
 - [A disk without a size got no base](a-disk-without-a-size-got-no-base.md)
 - [A backup that got SIGHUP left its files](a-hung-up-backup-left-its-files.md)
