@@ -1,4 +1,4 @@
-.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz archive-fuzz stored-fuzz block-fuzz adapter-fuzz
+.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz archive-fuzz standby-fuzz stored-fuzz block-fuzz adapter-fuzz
 
 FUZZ_SECONDS ?= 600
 
@@ -26,6 +26,10 @@ record-fuzz:
 # An archive's manifests, pages and runs.
 archive-fuzz:
 	cd crates/server && cargo fuzz run --sanitizer none archive -- -max_len=1024 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
+
+# What a standby and its source send each other.
+standby-fuzz:
+	cd crates/server && cargo fuzz run --sanitizer none standby -- -max_len=1024 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
 
 # The list of a base's files and objects. It builds RocksDB once more.
 stored-fuzz:

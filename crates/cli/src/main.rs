@@ -23,6 +23,7 @@ mod release_spans;
 mod restore;
 mod serve;
 mod signals;
+mod standby;
 mod status;
 mod upgrade;
 mod variables;
@@ -62,6 +63,9 @@ enum Command {
     ReleaseSpans(release_spans::Args),
     /// Say that running nodes which count as rebooted have the latest copies of their disks
     Vouch(vouch::Args),
+    /// Admit, remove or list the standbys of a cluster that has TLS or users
+    #[command(subcommand)]
+    Standby(standby::Command),
     /// Finish a rolling upgrade
     Upgrade(upgrade::Args),
     /// Check every byte of a stopped node, or of a backup
@@ -113,6 +117,7 @@ fn main() {
         Command::Recover(args) => recover::run(args),
         Command::ReleaseSpans(args) => release_spans::run(&args),
         Command::Vouch(args) => vouch::run(&args),
+        Command::Standby(command) => standby::run(&command),
         Command::Upgrade(args) => upgrade::run(&args),
         Command::Verify(args) => verify::run(&args),
         Command::Backup(args) => backup::run(&args),

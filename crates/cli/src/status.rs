@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use comfy_table::{CellAlignment, Table, presets};
 use serde::Serialize;
-use tidemark_core::status::{MemberStatus, Role, Status};
+use tidemark_core::status::{MemberStatus, Role, StandbyStatus, Status};
 use tidemark_etcd::Client;
 
 use crate::endpoints::{Endpoints, statuses};
@@ -52,7 +52,9 @@ impl Row {
 
     fn is_for(&self, cluster_id: u64, member: &MemberStatus) -> bool {
         match &self.status {
-            Some(status) if self.may_be_of(cluster_id) => status.name == member.name,
+            Some(status) if self.may_be_of(cluster_id) => {
+                status.name == member.name && status.standby.is_none()
+            }
             _ => self.endpoint == member.client_address,
         }
     }
@@ -203,7 +205,8 @@ fn table(rows: &[Row]) -> String {
 /// disk or a copy is never named for a recovery.
 fn longest_log(rows: &[Row]) -> Option<String> {
     let end = |status: &Status| (status.last_entry_term, status.written_index);
-    let is_members_disk = |status: &&Status| status.cluster_id != 0 && !status.unseated;
+    let is_members_disk =
+        |status: &&Status| status.cluster_id != 0 && !status.unseated && status.standby.is_none();
     let longest = answers(rows).filter(is_members_disk).max_by_key(|it| end(it))?;
     let may_hold_more = |row: &&Row| {
         row.status.as_ref().is_none_or(|it| it.cluster_id == 0 || end(it) > end(longest))
@@ -251,6 +254,14 @@ fn remarks_on_cluster(rows: &[Row]) -> Vec<String> {
     remarks
 }
 
+fn remark_on_standby(status: &Status) -> Option<String> {
+    let StandbyStatus { route, lag, .. } = status.standby.as_ref()?;
+    let lag =
+        lag.map_or("an unknown time".to_owned(), |it| format!("at most {:.1} s", it.as_secs_f64()));
+    let route = if route.is_empty() { "nobody".to_owned() } else { route.join(" > ") };
+    Some(format!("{}: is fed by {route}, and lags by {lag}", status.name))
+}
+
 /// Returns the sentences that follow the table: who leads, and what any node is waiting for.
 fn remarks(rows: &[Row]) -> Vec<String> {
     let (ids, mut remarks) = (cluster_ids(rows), Vec::new());
@@ -271,6 +282,7 @@ fn remarks(rows: &[Row]) -> Vec<String> {
         remarks.extend(error.iter().map(|why| format!("{endpoint}{separator}{why}")));
         let Some(Status { name, waiting, warnings, transfer, .. }) = status else { continue };
         remarks.extend(waiting.iter().chain(warnings).map(|why| format!("{name}: {why}")));
+        remarks.extend(status.iter().filter_map(remark_on_standby));
         let awaited = status.iter().filter(|it| it.ready).flat_map(|it| &it.upgrade_waits_for);
         remarks.extend(
             awaited.map(|why| format!("{name}: the upgrade cannot be finished yet, since {why}")),

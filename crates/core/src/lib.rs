@@ -45,6 +45,7 @@
 //! | `leader_priority` | Advises a leader to hand over to the voter that the operator prefers |
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
 //! | `message`, `ping_message`, `replies`, `codec` | Define what nodes send each other, and its bytes |
+//! | [`standby`] | What runs in the place of a core on a standby, from several of these parts |
 //! | [`archive`], [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
 mod admin;
@@ -76,6 +77,7 @@ mod round;
 mod router;
 mod shared_reads;
 mod slow_leader;
+pub mod standby;
 pub mod status;
 #[cfg(test)]
 mod testing;

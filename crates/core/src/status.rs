@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidemark_log::Mode;
 use tidemark_replica::{Losses, Member, Membership, Replica, Role as MemberRole, Waiting};
 
@@ -96,6 +97,10 @@ pub struct Status {
     pub transfer: Option<TransferStatus>,
     /// Its archive, if it has `--archive`.
     pub archive: Option<crate::archive::Report>,
+    /// Whom it follows, and how far behind, if it is a standby.
+    pub standby: Option<StandbyStatus>,
+    /// The names of the standbys that take their entries from it.
+    pub feeds: Vec<String>,
     /// Acknowledged writes that the cluster may have lost.
     pub possible_loss: Option<PossibleLoss>,
     /// It has stopped serving for good, and keeps its data. `waiting` says why.
@@ -254,6 +259,8 @@ pub enum Role {
     Candidate,
     /// Orders the writes.
     Leader,
+    /// Is no member, and takes committed entries from another node.
+    Standby,
 }
 
 impl Role {
@@ -276,6 +283,7 @@ impl fmt::Display for Role {
             Self::Follower => "follower",
             Self::Candidate => "candidate",
             Self::Leader => "leader",
+            Self::Standby => "standby",
         })
     }
 }
@@ -321,6 +329,32 @@ impl MemberStatus {
         });
         members.chain(vacancies).collect()
     }
+}
+
+/// What only a standby has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StandbyStatus {
+    /// The address in `--standby-of` that it follows now.
+    pub source: Option<String>,
+    /// The names of the nodes that its entries pass through, with that source's last.
+    pub route: Vec<String>,
+    /// It has every write that was acknowledged longer ago than this. That is unknown until it has once caught up.
+    #[serde(
+        rename = "lag_seconds",
+        serialize_with = "to_seconds",
+        deserialize_with = "of_seconds"
+    )]
+    pub lag: Option<Duration>,
+}
+
+#[expect(clippy::ref_option, reason = "serde passes a reference")]
+fn to_seconds<S: Serializer>(time: &Option<Duration>, to: S) -> Result<S::Ok, S::Error> {
+    time.map(|it| it.as_millis() as f64 / 1000.0).serialize(to)
+}
+
+fn of_seconds<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Duration>, D::Error> {
+    Ok(Option::deserialize(from)?.and_then(|it| Duration::try_from_secs_f64(it).ok()))
 }
 
 /// How far a state transfer has come.

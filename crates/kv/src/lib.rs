@@ -54,7 +54,9 @@ pub mod testing;
 mod tests;
 
 pub use commands::compact::{COMPACTED_KEY, compacted_in};
-pub use commands::{Command, Compacted, GetCompacted, MarkTime, ReleaseSpans, lease, sweep, users};
+pub use commands::{
+    ChangeStandbys, Command, Compacted, GetCompacted, MarkTime, ReleaseSpans, lease, sweep, users,
+};
 pub use context::{Context, LeaderTime};
 pub use entry::frame::written_at;
 pub use entry::{Effects, Integrity, UnreadableEffects, has_corrupt_effects};

@@ -34,7 +34,9 @@ use tidemark_replica::{ClusterVersion, DiskId, Doubt, Identity, Name, Seed};
 use tidemark_server::NodeError;
 use tidemark_server::config::is_default_runtime_dir;
 use tidemark_server::formats::{self, Entries};
-use tidemark_server::seed::{LogFiles, UNNAMED, identity_in, refuse_if_unfinished, refused};
+use tidemark_server::seed::{
+    LogFiles, StandbyRecord, UNNAMED, identity_in, refuse_if_unfinished, refused,
+};
 use tidemark_store::{KeySpan, ReadableState, Store, list_of_differences};
 
 use self::origin::OwnCluster;
@@ -318,6 +320,7 @@ impl Preview {
         // The state is about to get entries that may never have committed, or to lose rows. So the disk
         // first leaves its cluster.
         let log = open_as_seed(found, identity.name, seed)?;
+        StandbyRecord::remove(&data_dir)?;
         let moved = moved_to.map(|aside| Log::inspect(Arc::new(RealDisk), &aside)).transpose()?;
         let reader = moved.map_or_else(|| log.reader(), |moved| moved.reader).bulk();
 
@@ -482,13 +485,14 @@ pub fn rejoin(
         std::fs::rename(list, aside.as_ref().unwrap_or(&state_dir).join("DIFFERENCES.old"))?;
         std::fs::File::open(&state_dir)?.sync_all()?;
     }
-    let found = if identity.is_some() {
+    let found = if identity.is_some() || StandbyRecord::read(data_dir)?.is_some() {
         drop(found);
         log.set_aside()?;
         log.examine()?
     } else {
         found
     };
+    StandbyRecord::remove(data_dir)?;
     // A node takes a log without an identity for a new disk. It would take no log at all, beside one
     // that was set aside, for a disk that has lost its identity.
     Ok(found.overruling_vote().open(Meta::default())?.close()?)

@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 use tidemark_kv::auth::Policy;
+use tidemark_kv::auth::Standbys;
 use tidemark_kv::lease::quarantine_ends_in;
 use tidemark_kv::{Effects, Quarantine, Table, kind};
 use tidemark_log::{
@@ -255,7 +256,10 @@ impl Remains {
                         }
                         match (effect.table, &mut self.state) {
                             (Table::Keys, _) => _ = lost_keys.remove(&effect.key),
-                            (Table::Auth, Some(state)) if effect.key != Quarantine::ROW.1 => {
+                            (Table::Auth, Some(state))
+                                if ![Quarantine::ROW.1, Standbys::ROW.1]
+                                    .contains(&&effect.key[..]) =>
+                            {
                                 state.note_later_change_of_users();
                             }
                             _ => {}

@@ -14,14 +14,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_archive::snapshot::Snapshot;
-use tidemark_archive::{Archive, ArchiveError, Location, Target};
+use tidemark_archive::{Archive, Location, Target};
 use tidemark_core::LogDirectory;
 use tidemark_kv::Quarantine;
-use tidemark_log::Index;
 use tidemark_replica::{Membership, Seed};
 use tidemark_server::config::{ARCHIVE_WORK, Config, SNAPSHOT_WORK};
 use tidemark_server::formats::{self, Entries};
-use tidemark_server::seed::{LogFiles, MARKER, clock, identity_in, refused};
+pub use tidemark_server::seed::{CheckBase, Step};
+use tidemark_server::seed::{LogFiles, MARKER, clock, fill_state, identity_in, refused};
 use tidemark_server::{DirectoryLock, NodeError};
 use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
 
@@ -41,9 +41,6 @@ pub fn restore(
         install_or_start_over(backup, (config, marker), on_bytes)
     })
 }
-
-/// Judges the base of an archive once its tables are here, and before its values are copied.
-pub type CheckBase<'a> = &'a dyn Fn(&Backup) -> Result<(), String>;
 
 /// Like [`restore`], for the `snapshot` in the file at `path`.
 pub fn restore_snapshot(
@@ -78,15 +75,6 @@ fn install_or_start_over(
     })
 }
 
-/// How far a restore from an archive has got.
-#[derive(Clone, Copy, Debug)]
-pub enum Step {
-    /// So many more bytes of the base are here.
-    Copied(usize),
-    /// The entries up to this one have been applied.
-    Applied(Index),
-}
-
 /// Like [`restore`], for the `target` in the archive at `location`. It carries on with an interrupted restore from the same base,
 /// unless that has gone beyond the target.
 pub fn restore_archive(
@@ -117,28 +105,8 @@ pub fn build_state(
     check: CheckBase<'_>,
     on_step: &mut (dyn FnMut(Step) + Send),
 ) -> Result<Store, NodeError> {
-    let (store, work) = (open_store(state_dir, config)?, state_dir.join(ARCHIVE_WORK));
-    let unusable = |why: ArchiveError| refused(&why.to_string());
-    if store.progress().position.index < target.base.index {
-        // The restore counts the tables a second time.
-        let mut early_bytes = 0;
-        let mut on_table = |bytes| {
-            early_bytes += bytes;
-            on_step(Step::Copied(bytes));
-        };
-        let base = archive.open_base(target, store.memory_bytes(), &work, &mut on_table);
-        let base = base.map_err(unusable)?.expect("only the empty state has no objects");
-        check(&base).map_err(|why| refused(&why))?;
-        store.restore(&base, &mut |bytes| {
-            on_step(Step::Copied(bytes.saturating_sub(early_bytes)));
-            early_bytes = early_bytes.saturating_sub(bytes);
-        })?;
-    }
-    if work.exists() {
-        fs::remove_dir_all(&work)?;
-    }
-    on_step(Step::Applied(store.progress().position.index));
-    archive.replay(target, &store, &mut |index| on_step(Step::Applied(index))).map_err(unusable)?;
+    let store = open_store(state_dir, config)?;
+    fill_state(archive, target, (&store, state_dir), check, on_step)?;
     Ok(store)
 }
 

@@ -467,6 +467,8 @@ impl Driver {
                 self.applied.send_replace(progress.position.index.0);
                 Input::Applied(progress, policy)
             }
+            // The replica has known of it since it committed.
+            Report::Membership(_) => return Continue(()),
             Report::Hash(progress) => Input::Hash(progress),
             Report::SnapshotSaved(position) => Input::SnapshotSaved(position.index),
             Report::Pressure(pressure) => Input::CompactionPressure(pressure),

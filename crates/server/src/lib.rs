@@ -14,6 +14,7 @@
 //!   their connections between threads.
 //! - [`workers`] does whatever may wait for the disk: applying, reading and scrubbing.
 //! - `archiving` uploads the log and the state to the archive.
+//! - `standby` runs a standby in the place of `node` and `driver`, and `feed` serves the standbys of any node.
 //! - [`observe`] produces the status and the metrics.
 //! - [`seed`] and [`formats`] check a directory before it is opened, here and in `tidemark-offline`.
 //!
@@ -53,6 +54,7 @@
 //! | `state-deleter` | 1 | Deletes files slowly. |
 //! | `archive`, `archive-io` | 1 and 2, with `--archive` | Decide what to upload, and carry it to S3. |
 //! | `archive-job` | one for each request | Read, hash and encrypt a run, read a manifest, take a base, or delete old objects. |
+//! | `feeds` | 0 or 1 | Serves the standbys that follow this node. It starts with the first. |
 //! | `scrub` | 0 or 1 | Rereads the log and the state to find corruption. |
 //! | `disk-space` | 1 | Measures free space, and raises the `NOSPACE` alarm. |
 //! | `tidemark` (main) | 1 | Handles start-up, shutdown, signals, state transfers and the reloading of certificates. Returns freed memory to the system when the node is idle or near its limit. |
@@ -64,12 +66,14 @@
 pub mod api;
 mod archiving;
 mod blocking;
+mod clock;
 pub mod config;
 mod cpu_time;
 mod directory_lock;
 mod driver;
 mod error;
 mod event;
+mod feed;
 #[cfg(test)]
 mod fixture;
 pub mod formats;
@@ -92,6 +96,7 @@ mod run;
 mod runtime_thread;
 pub mod seed;
 mod sizing;
+mod standby;
 mod storage;
 mod volume;
 pub mod workers;

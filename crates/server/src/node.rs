@@ -24,6 +24,7 @@ use crate::directory_lock::DirectoryLock;
 use crate::driver::{Driver, StopProgress};
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
+use crate::feed::Feeds;
 use crate::formats::{self, Entries};
 use crate::machine_record::{Recollection, Recorder};
 use crate::net::listen::{listen_on, warn_if_out_of_reach};
@@ -34,6 +35,7 @@ use crate::observe::set_aside::SetAside;
 use crate::observe::shared_status::SharedStatus;
 use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
+use crate::open::open;
 use crate::peer::catch_up::CatchUp;
 use crate::peer::{Handshake, Links, PeerListener, Receiver, RosterPublisher};
 use crate::polling::Polling;
@@ -46,17 +48,18 @@ use crate::workers::space::SpaceMonitor;
 
 /// A node that has started and is serving.
 pub(crate) struct Node {
-    api_server: ApiServer,
-    peer_listener: RuntimeThread,
-    reloader: Reloader,
-    inbox: Inbox,
-    driver: JoinHandle<Result<Exit, NodeError>>,
+    pub api_server: ApiServer,
+    pub peer_listener: RuntimeThread,
+    pub feeds: Feeds,
+    pub reloader: Reloader,
+    pub inbox: Inbox,
+    pub driver: JoinHandle<Result<Exit, NodeError>>,
     /// The client threads and the driver's thread, which serve the clients' connections.
-    serving_threads: (ClientThreads, RuntimeThread),
-    archiving: Archiving,
-    storage: Storage,
-    election_timeout: Duration,
-    _lock: DirectoryLock,
+    pub serving_threads: (ClientThreads, RuntimeThread),
+    pub archiving: Archiving,
+    pub storage: Storage,
+    pub election_timeout: Duration,
+    pub _lock: DirectoryLock,
 }
 
 impl Node {
@@ -74,8 +77,8 @@ impl Node {
         let (inbox, events) = Inbox::new();
         let (watchdog, status) = (Watchdog::default(), Arc::new(SharedStatus::default()));
         let recollection = Recollection::read(config);
-        let (storage, store, core) =
-            Storage::open(config, &inbox, &scheduler, &watchdog, recollection.as_ref())?;
+        let open = |guard: &_| open(config, guard, &inbox, &scheduler, recollection.as_ref());
+        let (storage, store, core) = Storage::open(config, &inbox, &scheduler, &watchdog, open)?;
         let (replica, Storage { log, applier, barrier, .. }) = (core.replica(), &storage);
         let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
         let metrics = new_metrics(config, &storage);
@@ -163,7 +166,10 @@ impl Node {
             stop: StopProgress::default(),
         };
 
-        let peers = PeerListener::new(&driver.receiver, inbox.mailbox(Event::Peer), catch_up);
+        let backend = Arc::new(backend);
+        let (feeds, events_of_peers) =
+            (Feeds::new(config, backend.clone()), inbox.mailbox(Event::Peer));
+        let peers = PeerListener::new(&driver.receiver, events_of_peers, feeds.mailbox(), catch_up);
         let driver = driver_runtime.spawn(driver.run(events, config.tick()));
         let peer_listener = RuntimeThread::start("peer-listener")?;
         peers.start(peer_socket, peer_listener.handle())?;
@@ -171,11 +177,11 @@ impl Node {
         wait_briefly_until_ready(config, &status);
         let listener = ClientListener::bind(config)?;
         let reloader = Reloader::new(listener.tls(), &tls, metrics.certificates.clone());
-        let api_server =
-            ApiServer::start(config, (listener, probes), placement, Arc::new(backend), metrics)?;
+        let api_server = ApiServer::start(config, (listener, probes), placement, backend, metrics)?;
         Ok(Self {
             api_server,
             peer_listener,
+            feeds,
             reloader,
             inbox,
             driver,
@@ -206,6 +212,7 @@ impl Node {
                 () = stop => {}
             }
             tracing::info!("stopping");
+            self.feeds.drain().await;
             let (done, handed_over) = oneshot::channel();
             self.inbox.post(Event::StepDown { done, may_finish_calls });
             drop(tokio::time::timeout(2 * self.election_timeout, handed_over).await);
@@ -213,7 +220,7 @@ impl Node {
             self.inbox.post(Event::Stop);
             self.driver.await
         });
-        drop((self.archiving, self.peer_listener));
+        drop((self.archiving, self.peer_listener, self.feeds));
         // However the driver has ended, it has failed its open calls. Their clients must hear that.
         self.api_server.drain(awaits_calls);
         drop(self.serving_threads);
@@ -225,7 +232,7 @@ impl Node {
 }
 
 /// The ports are tried before the disk is touched, so a mistake in the flags changes nothing.
-fn claim_ports_and_directory(
+pub(crate) fn claim_ports_and_directory(
     config: &Config,
 ) -> Result<(std::net::TcpListener, PeerTls, DirectoryLock), NodeError> {
     drop(ClientListener::bind(config)?);
@@ -245,14 +252,14 @@ fn listen_for_peers(config: &Config) -> Result<(std::net::TcpListener, PeerTls),
 
 /// A client's load balancer uses a node as soon as it can connect to it. So the client port stays
 /// closed for the moment that a healthy cluster takes to bring this node in.
-fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
+pub(crate) fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
     let deadline = Instant::now() + 2 * config.election_timeout;
     while !status.is_ready() && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(2));
     }
 }
 
-fn new_metrics(config: &Config, storage: &Storage) -> Arc<Metrics> {
+pub(crate) fn new_metrics(config: &Config, storage: &Storage) -> Arc<Metrics> {
     let metrics = Metrics::new(Arc::downgrade(&storage.log), config.slow_request_time);
     metrics.corruptions.inc_by(storage.corruptions);
     Arc::new(metrics)

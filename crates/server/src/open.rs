@@ -21,8 +21,8 @@ use crate::seed::{LogFiles, complete_seed, name_unnamed_seed};
 /// A restore to a time may lack the writes of this much before it.
 const TIME_MARK_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(crate) struct Opened {
-    pub core: Core<Caller>,
+pub(crate) struct Opened<T> {
+    pub core: T,
     pub log: Log,
     pub store: Arc<Store>,
     /// How often the log or the state was found damaged on the way.
@@ -36,7 +36,8 @@ pub(crate) fn open(
     inbox: &Inbox,
     scheduler: &Scheduler,
     recollection: Option<&Recollection>,
-) -> Result<Opened, NodeError> {
+) -> Result<Opened<Core<Caller>>, NodeError> {
+    crate::seed::StandbyRecord::refuse_member(&config.data_dir)?;
     crate::seed::refuse_if_unfinished(&config.data_dir)?;
     let log = LogFiles(config.for_log());
     let mut directory = DataDirectory {

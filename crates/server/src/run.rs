@@ -1,9 +1,11 @@
 //! Runs a node from start to stop, on the thread of the caller.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -12,6 +14,7 @@ use crate::config::Config;
 use crate::error::{Exit, NodeError};
 use crate::node::Node;
 use crate::workers::space::Ballast;
+use crate::{blocking, standby};
 
 /// The pause before a start that failed for lack of space is tried again, once no ballast is left.
 const START_RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -47,8 +50,17 @@ fn start_when_there_is_space(
     stop_signals: &mut StopSignals,
 ) -> Result<Option<Node>, NodeError> {
     let probes = Arc::new(probes);
+    let start = if config.standby_of.is_empty() { Node::start } else { standby::start };
+    if !config.standby_of.is_empty() {
+        let config = config.clone();
+        let restore = blocking::run(move || standby::restore_if_new(&config));
+        match background.block_on(select(pin!(restore), pin!(stop_signals.recv()))) {
+            Either::Left((restored, _)) => restored??,
+            Either::Right(_) => return Ok(None),
+        }
+    }
     loop {
-        let error = match Node::start(config, background.handle(), probes.clone()) {
+        let error = match start(config, background.handle(), probes.clone()) {
             Err(error) if error.is_shortage() => error,
             started => return started.map(Some),
         };

@@ -3,19 +3,16 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use tidemark_core::Core;
 use tidemark_core::watchdog::Watchdog;
 use tidemark_log::Log;
 use tidemark_scheduler::Scheduler;
 use tidemark_store::{SnapshotGuard, Store};
 use tidemark_task::BackgroundTask;
 
-use crate::api::call::caller::Caller;
 use crate::config::Config;
 use crate::error::{Exit, NodeError};
 use crate::event::{Event, Inbox};
-use crate::machine_record::Recollection;
-use crate::open::{Opened, open};
+use crate::open::Opened;
 use crate::runtime_thread::RuntimeThread;
 use crate::workers::apply::Applier;
 use crate::workers::scrub::Scrubber;
@@ -50,20 +47,19 @@ impl Drop for ShutOnDrop {
 
 impl Storage {
     /// Recovers the log and the state, and starts the threads that apply and scrub.
-    pub fn open(
+    pub fn open<T>(
         config: &Config,
         inbox: &Inbox,
         scheduler: &Scheduler,
         watchdog: &Watchdog,
-        recollection: Option<&Recollection>,
-    ) -> Result<(Self, Arc<Store>, Core<Caller>), NodeError> {
+        open: impl FnOnce(&SnapshotGuard) -> Result<Opened<T>, NodeError>,
+    ) -> Result<(Self, Arc<Store>, T), NodeError> {
         let barrier = Arc::new(SnapshotBarrier::new(inbox.mailbox(|()| Event::SyncWanted)));
         let guard: SnapshotGuard = {
             let barrier = barrier.clone();
             Arc::new(move |index| barrier.wait_until_durable(index))
         };
-        let Opened { log, store, core, corruptions } =
-            open(config, &guard, inbox, scheduler, recollection)?;
+        let Opened { log, store, core, corruptions } = open(&guard)?;
 
         let reports = inbox.mailbox(Event::State);
         let applier = Applier::start(

@@ -65,6 +65,7 @@ mod slow_leader;
 mod slow_links;
 mod snapshot;
 mod stale_recovery;
+mod standby;
 mod starvation;
 mod stock_tools;
 mod stopping;

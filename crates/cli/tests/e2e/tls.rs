@@ -58,6 +58,10 @@ impl Certificates {
         format!(" --{ca} {dir}/ca.pem --{cert} {dir}/{name}.pem --{key} {dir}/{name}.key ")
     }
 
+    pub fn file_of(&self, name: &str) -> std::path::PathBuf {
+        self.0.path().join(name).with_extension("pem")
+    }
+
     pub fn for_clients(&self) -> String {
         self.flags(["client-ca-file", "cert-file", "key-file"], "member")
     }

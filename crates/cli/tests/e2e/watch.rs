@@ -20,7 +20,7 @@ async fn next(stream: &mut WatchStream) -> WatchResponse {
     within_limit("a watch response", stream.message()).await.unwrap().unwrap()
 }
 
-async fn watch(node: &Node, key: &str, options: WatchOptions) -> WatchStream {
+pub async fn watch(node: &Node, key: &str, options: WatchOptions) -> WatchStream {
     let mut stream = node.connect().await.watch(key, Some(options)).await.unwrap();
     let created = next(&mut stream).await;
     assert!(created.created() && !created.canceled(), "{created:?}");
@@ -28,7 +28,7 @@ async fn watch(node: &Node, key: &str, options: WatchOptions) -> WatchStream {
 }
 
 /// Checks that each acknowledged write from revision `from` on comes next, in order.
-async fn assert_sees(stream: &mut WatchStream, cluster: &Cluster, from: i64) {
+pub async fn assert_sees(stream: &mut WatchStream, cluster: &Cluster, from: i64) {
     let mut expected = cluster.acknowledged.iter().filter(|(_, (at, _))| *at >= from).peekable();
     let mut last = from - 1;
     while expected.peek().is_some() {

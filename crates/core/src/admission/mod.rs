@@ -66,6 +66,11 @@ pub trait Client {
     fn keeps_up(&self) -> bool {
         true
     }
+
+    /// Whether it makes any further attempts itself. A standby does, since it must have the memory for the reply.
+    fn is_relay(&self) -> bool {
+        false
+    }
 }
 
 /// A call that has just arrived.
@@ -277,7 +282,8 @@ impl<C: Client> Admission<C> {
         if call.is_ordinary_read() {
             self.read_limit.note_end(call.units, self.clock.saturating_sub(call.arrived_at));
         }
-        let may_repeat = call.attempts < ATTEMPTS_MAX && call.client.is_some();
+        let may_repeat =
+            call.attempts < ATTEMPTS_MAX && call.client.as_ref().is_some_and(|it| !it.is_relay());
         let raised = answer.as_ref().err().and_then(|why| raised_allowance(call, why));
         let (connection, kind, is_costly) = (call.connection, call.kind, call.attempts > 1);
         if let Some(allowance) = raised.filter(|_| may_repeat) {

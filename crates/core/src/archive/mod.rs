@@ -21,7 +21,7 @@ mod io;
 mod lag;
 mod manifest;
 mod proposal;
-mod run;
+pub(crate) mod run;
 #[cfg(test)]
 mod tests;
 mod view;

@@ -16,25 +16,34 @@ const ENTRY_HEAD_BYTES: usize = 13;
 pub fn encode_run(entries: &[Entry]) -> Bytes {
     let mut out =
         Vec::with_capacity(entries.iter().map(|it| ENTRY_HEAD_BYTES + it.payload.len()).sum());
+    put_entries(entries, &mut out);
+    out.into()
+}
+
+pub(crate) fn put_entries(entries: &[Entry], out: &mut impl BufMut) {
     for entry in entries {
         out.put_u64_le(entry.term.0);
         out.put_u8(entry.kind);
         out.put_u32_le(entry.payload.len() as u32);
         out.put_slice(&entry.payload);
     }
-    out.into()
 }
 
 /// The entries of the run that `span` names, unless the bytes are of any others. They share the memory of `bytes`.
-pub fn decode_run(mut bytes: Bytes, span: &Span) -> Option<Vec<Entry>> {
+pub fn decode_run(bytes: Bytes, span: &Span) -> Option<Vec<Entry>> {
+    let entries = decode_entries(bytes, span.first)?;
+    (describe_run(&entries, span.object).as_ref() == Some(span)).then_some(entries)
+}
+
+pub(crate) fn decode_entries(mut bytes: Bytes, first: Index) -> Option<Vec<Entry>> {
     let mut entries = Vec::new();
     while bytes.has_remaining() {
         let (term, kind) = (Term(bytes.try_get_u64_le().ok()?), bytes.try_get_u8().ok()?);
         let len = Some(bytes.try_get_u32_le().ok()? as usize).filter(|len| *len <= bytes.len())?;
-        let index = Index(span.first.0.checked_add(entries.len() as u64)?);
+        let index = Index(first.0.checked_add(entries.len() as u64)?);
         entries.push(Entry { index, term, kind, payload: bytes.split_to(len) });
     }
-    (describe_run(&entries, span.object).as_ref() == Some(span)).then_some(entries)
+    Some(entries)
 }
 
 /// What a manifest says of a run of these entries, unless one does not link to the one before it.

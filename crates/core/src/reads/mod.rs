@@ -32,7 +32,7 @@ use tidemark_replica::Replica;
 pub(crate) use self::apply_waits::{ApplyWaits, Overdue, is_worth_waiting_for};
 pub(crate) use self::confirmations::{Confirmations, Waiter};
 pub(crate) use self::past_reads::PastReads;
-use self::past_reads::history_missing;
+pub(crate) use self::past_reads::history_missing;
 pub(crate) use self::requests::{ReadIndexRequests, Resolution};
 pub(crate) use self::shown::ShownByPeers;
 use crate::barrier::Pass;

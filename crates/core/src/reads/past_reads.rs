@@ -34,7 +34,7 @@ struct Search {
 }
 
 /// The failure of a read at a revision that this node lacks, although that may be recent.
-pub(super) fn history_missing() -> Failure {
+pub(crate) fn history_missing() -> Failure {
     let why = "this node lacks that revision, and a member that may have it does not answer";
     Failure::Unavailable(why.to_owned())
 }

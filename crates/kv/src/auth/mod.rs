@@ -15,6 +15,7 @@ pub(crate) mod policy;
 pub(crate) mod principal;
 pub(crate) mod rights;
 pub(crate) mod rows;
+mod standbys;
 pub(crate) mod token;
 pub mod verifier;
 
@@ -22,4 +23,5 @@ pub use self::policy::{Holder, Policy};
 pub use self::principal::Principal;
 pub use self::rights::Use;
 pub use self::rows::{ROOT, locked_row};
+pub use self::standbys::{Admitted, Standbys};
 pub use self::token::Token;

@@ -10,6 +10,7 @@ use rpds::RedBlackTreeMapSync;
 use super::principal::{Principal, Proof};
 use super::rights::{Rights, Role, Use};
 use super::rows::{ROLE_PREFIX, ROOT, RoleRow, SETTINGS_KEY, Settings, USER_PREFIX, UserRow};
+use super::standbys::Standbys;
 use super::token::Key;
 use crate::ops::quarantine::Quarantine;
 use crate::refusal::{POLICY_MIB_MAX, Refusal};
@@ -32,6 +33,7 @@ struct Rows {
     users: ByName<User>,
     roles: ByName<Role>,
     quarantine: Quarantine,
+    standbys: Arc<Standbys>,
 }
 
 /// Users or roles, each with about the memory that it takes. A clone shares all that is not changed afterwards.
@@ -80,6 +82,8 @@ impl Policy {
             rows.roles.set(name, row.map(sized));
         } else if key == Quarantine::ROW.1 {
             rows.quarantine = Quarantine::of_row(value);
+        } else if key == Standbys::ROW.1 {
+            rows.standbys = Standbys::of_row(value).into();
         } else if key == SETTINGS_KEY {
             rows.settings = Settings::decode(value.unwrap_or_default()).unwrap_or(Settings::LOCKED);
         }
@@ -98,6 +102,11 @@ impl Policy {
     /// What is refused because the cluster's seed could not know it.
     pub fn quarantine(&self) -> &Quarantine {
         &self.0.quarantine
+    }
+
+    /// The standbys that root has admitted.
+    pub fn standbys(&self) -> &Standbys {
+        &self.0.standbys
     }
 
     /// Whether users are on, and root is not the only one.

@@ -2,8 +2,9 @@
 //!
 //! | Key | Value |
 //! |---|---|
-//! | `settings` | [`Settings`]. It is the first effect of every entry that changes this table |
+//! | `settings` | [`Settings`]. It is the first effect of every entry that changes users or roles |
 //! | `role/` and a name | [`RoleRow`] |
+//! | `standbys` | [`Standbys`](super::Standbys) |
 //! | `user/` and a name | [`UserRow`] |
 
 use bytes::Bytes;

@@ -8,6 +8,7 @@ pub(crate) mod compact;
 mod kind;
 pub mod lease;
 mod release;
+mod standbys;
 pub mod sweep;
 mod time_mark;
 pub mod users;
@@ -21,6 +22,7 @@ use tidemark_etcd::pb::{
 pub use self::compact::{Compacted, GetCompacted};
 pub(crate) use self::kind::{Access, Kind, Right, Rows};
 pub use self::release::ReleaseSpans;
+pub use self::standbys::ChangeStandbys;
 pub use self::time_mark::MarkTime;
 use crate::refusal::Refusal;
 use crate::rows::attachments::Named;
@@ -114,6 +116,8 @@ commands! {
     MarkTime(MarkTime) = 18,
     /// `tidemark release-spans`.
     ReleaseSpans(ReleaseSpans) = 20,
+    /// `tidemark standby`.
+    ChangeStandbys(ChangeStandbys) = 21,
     /// A read of the next rows that a large delete has hidden.
     FindHidden(sweep::FindHidden) = 24,
     /// The removal of some of those.

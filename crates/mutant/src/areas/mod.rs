@@ -21,4 +21,6 @@ mod members;
 #[macro_use]
 mod rights;
 #[macro_use]
+mod standby;
+#[macro_use]
 mod store;

@@ -16,7 +16,7 @@ use crate::serving::fitness::Fitness;
 const HUNG_LOG_TICKS: u64 = 8 * ELECTION_TICKS;
 
 /// A position that the log is known to hold as committed. So does it hold every entry before
-/// that, unless the entry has been trimmed. Only a replica can make one.
+/// that, unless the entry has been trimmed. Only a replica or a standby makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WatchLimit {
     position: Position,
@@ -24,6 +24,11 @@ pub struct WatchLimit {
 }
 
 impl WatchLimit {
+    /// That of a standby, whose log holds only committed entries.
+    pub fn of_standby(position: Position, has_leader: bool) -> Self {
+        Self { position, has_leader }
+    }
+
     /// The last entry that watchers may be shown.
     pub fn position(self) -> Position {
         self.position

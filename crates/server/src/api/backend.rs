@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use tidemark_core::status::MemberStatus;
-use tidemark_core::{Answer, Failure, NewCall, Operation, Reply};
+use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
 use tidemark_etcd::pb;
 use tidemark_kv::auth::{Policy, Principal};
 use tidemark_kv::users::GetStatus;
@@ -132,9 +132,19 @@ impl Backend {
     /// Returns a revision that covers every write acknowledged so far, by making a linearizable
     /// read. Its range is empty, since a read of any key may be refused.
     pub async fn latest_revision(&self) -> Result<u64, Failure> {
+        self.latest_revision_for(Self::itself().connection()).await
+    }
+
+    /// The same, within the share of that connection.
+    pub async fn latest_revision_for(&self, connection: u64) -> Result<u64, Failure> {
         let [key, range_end] = [b"\x01"; 2].map(|it| Bytes::from_static(it));
         let read = pb::RangeRequest { key, range_end, count_only: true, ..Default::default() };
-        let reply = self.call_for(&Self::itself(), Request::Range(read)).await?;
+        let reply = self
+            .call_for(
+                &Requester::new(Principal::operator(), connection, None),
+                Request::Range(read),
+            )
+            .await?;
         Ok(encoded(reply)?.revision.cast_unsigned())
     }
 
@@ -151,6 +161,24 @@ impl Backend {
             terms,
         )
         .await
+    }
+
+    /// Makes one attempt at a call that a standby has passed on. That has found out who made it, and logs it.
+    pub async fn relay(
+        &self,
+        connection: u64,
+        operation: Operation,
+        allowance: Allowance,
+    ) -> Answer {
+        let operation = match operation {
+            Operation::Kv(request) => {
+                self.check(request.principal(), &request)?;
+                Operation::of(Arc::unwrap_or_clone(request))
+            }
+            operation => operation,
+        };
+        self.post(connection, operation, Terms { allowance, is_relayed: true, ..Terms::default() })
+            .await
     }
 
     /// Makes the checks that are due before a request goes to the driver.

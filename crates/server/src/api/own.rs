@@ -14,6 +14,8 @@ pub const VOUCH: &str = "/tidemark.Disk/Vouch";
 pub const FINISH_UPGRADE: &str = "/tidemark.Upgrade/Finish";
 /// Takes a [`ReleaseSpans`](tidemark_kv::ReleaseSpans) and returns the [`Quarantine`](tidemark_kv::Quarantine). It is safe to repeat.
 pub const RELEASE_SPANS: &str = "/tidemark.Rescue/ReleaseSpans";
+/// Takes a [`ChangeStandbys`](tidemark_kv::ChangeStandbys) and returns the [`Standbys`](tidemark_kv::auth::Standbys) before it.
+pub const CHANGE_STANDBYS: &str = "/tidemark.Standbys/Change";
 
 /// A request without fields.
 #[derive(Clone, Copy, PartialEq, prost::Message)]

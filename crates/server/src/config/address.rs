@@ -47,7 +47,7 @@ impl FromStr for Address {
 }
 
 /// Whether `text` can be a host's or a member's name, and so a part of a path or of a list.
-pub(super) fn is_name(text: &str) -> bool {
+pub fn is_name(text: &str) -> bool {
     (1..=253).contains(&text.len())
         && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
 }

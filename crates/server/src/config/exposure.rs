@@ -17,6 +17,7 @@ pub(super) fn check_schemes(given: &Settings) -> Result<(), ConfigError> {
         ("--advertise-client", is_https(&given.advertise_client), Port::Client),
         ("--listen-peer", is_https(&given.listen_peer), Port::Peer),
         ("--initial-cluster", given.initial_cluster.as_deref().is_some_and(has_https), Port::Peer),
+        ("--standby-of", given.standby_of.as_deref().is_some_and(has_https), Port::Peer),
     ] {
         let certificate = match port {
             Port::Client => &given.cert_file,

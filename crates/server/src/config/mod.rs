@@ -8,6 +8,7 @@ mod exposure;
 mod memory;
 mod private_directory;
 mod settings;
+mod standby;
 #[cfg(test)]
 mod tests;
 mod url;
@@ -17,7 +18,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-pub use address::Address;
+pub use address::{Address, is_name};
 use bytesize::{ByteSize, GIB, MIB};
 pub(crate) use exposure::Port;
 use rustix::fs::Access;
@@ -62,6 +63,10 @@ pub struct Config {
     pub advertise_client: Address,
     /// The members to bootstrap a cluster with, or to find one through. They are sorted by name.
     pub initial_cluster: Vec<InitialMember>,
+    /// The peer addresses that a standby follows, best first. A member has none. A standby's `initial_cluster` has only itself.
+    pub standby_of: Vec<Address>,
+    /// How old a state a standby may show to a serializable read.
+    pub staleness_max: Duration,
     /// This member was added to a running cluster, and must never bootstrap one.
     pub join: bool,
     /// If this disk is a seed, its cluster's revisions begin at the time of day.
@@ -205,10 +210,16 @@ impl Config {
              can send the metadata `tidemark-range-count: skip`"
         );
         exposure::check_schemes(&given)?;
+        let standby = standby::sources_and_self(&given)?;
         let name = required(given.name, "--name NAME")?;
         let data_dir = absolute(&required(given.data_dir, "--data-dir DIR")?, "--data-dir")?;
-        let members = required(given.initial_cluster, "--initial-cluster NAME=HOST:PORT,...")?;
-        let initial_cluster = initial_cluster(&members)?;
+        let members = required(given.initial_cluster, "--initial-cluster NAME=HOST:PORT,...");
+        let (standby_of, initial_cluster) = match standby {
+            Some((sources, peer_address)) => {
+                (sources, vec![InitialMember { name: name.clone(), peer_address }])
+            }
+            None => (Vec::new(), initial_cluster(&members?)?),
+        };
         let own = initial_cluster.iter().find(|member| member.name == name).ok_or_else(|| {
             ConfigError(format!("--name {name} is not in --initial-cluster: change one of them"))
         })?;
@@ -244,6 +255,8 @@ impl Config {
             listen_client,
             advertise_client,
             initial_cluster,
+            standby_of,
+            staleness_max: given.max_staleness.unwrap_or(Duration::from_secs(2)),
             join: given.join.unwrap_or(false),
             count_from_1970: given.count_from_1970.unwrap_or(false),
             durability: given.durability.unwrap_or_default(),

@@ -50,6 +50,13 @@ pub struct Settings {
     /// Every member's name and peer address, this one included
     #[arg(long, env = "TIDEMARK_INITIAL_CLUSTER", value_name = "NAME=HOST:PORT,...")]
     pub initial_cluster: Option<String>,
+    /// Run as a standby of these members or other standbys: their peer addresses, best first. It replaces --initial-cluster
+    #[arg(long, env = "TIDEMARK_STANDBY_OF", value_name = "HOST:PORT,...")]
+    pub standby_of: Option<String>,
+    /// A standby serves a serializable read from its own state only if that is younger than this; 0s is never [default: 2s]
+    #[arg(long, env = "TIDEMARK_MAX_STALENESS", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub max_staleness: Option<Duration>,
     // Off by default, because `init` needs the founders to run without it. It keeps an added
     // member's empty disk out of any new cluster. That gain was not measured. Turn it on for each
     // member that is added, and off again for a disaster recovery. See
@@ -253,7 +260,7 @@ impl Settings {
             background_rate scrub_rate range_count cert_file key_file client_ca_file peer_cert_file
             peer_key_file peer_ca_file log_format log_level trace_writes receiver_rate disk_reserve
             buffer_memory insecure auto_compaction_retention history_retention slow_request_time
-            archive archive_key_file archive_keep zone leader_priority
+            archive archive_key_file archive_keep zone leader_priority standby_of max_staleness
         ))
     }
 

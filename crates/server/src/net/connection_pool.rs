@@ -7,6 +7,7 @@
 //! pool holds in the moment that the newcomer needs to get through.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -70,6 +71,18 @@ impl<S: Ord + Clone> ConnectionPool<S> {
         for (id, pin) in pinned.extract_if(.., |_, pin| !(pin.is_deserved)()) {
             evictable.entry(pin.source).or_default().insert(id, pin.eviction);
         }
+    }
+
+    /// Runs `work` in a slot, and fails if a newer connection takes that slot. No slot of this pool may be pinned.
+    pub async fn hold<T>(
+        &self,
+        source: S,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let slot = self.admit(source).expect("no slot in a peer's pool is pinned");
+        let crowded_out =
+            || Err(io::Error::other("too many connections are open to the peer port"));
+        slot.hold(work).await.unwrap_or_else(crowded_out)
     }
 
     /// Takes a slot for a new connection, and evicts another connection if the pool is full.

@@ -274,7 +274,8 @@ impl Collector for StatusGauges {
         for (name, help, value) in node_gauges(status) {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
-        for (name, help, value) in status.archive.iter().flat_map(archive_gauges) {
+        let archive = status.archive.iter().flat_map(archive_gauges);
+        for (name, help, value) in archive.chain(standby_gauges(status)) {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
         // These two are labels because a sample is a float, and cannot hold every 64-bit number.
@@ -364,6 +365,17 @@ fn node_gauges(status: &Status) -> Vec<(&'static str, &'static str, u64)> {
         ("transfer_checked_bytes", "Read so far to check its rows.", transfer.bytes_checked),
         ("transfer_check_size_bytes", "All that its check reads.", transfer.bytes_to_check),
     ]
+}
+
+/// Only a standby has the last of these.
+fn standby_gauges(status: &Status) -> impl Iterator<Item = (&'static str, &'static str, f64)> {
+    let lag = status.standby.as_ref().map(|it| {
+        let seconds = it.lag.map_or(f64::INFINITY, |it| it.as_secs_f64());
+        ("standby_lag_seconds", "The state has every write that is older than this.", seconds)
+    });
+    let fed =
+        ("standbys_fed", "Standbys that take entries from this node.", status.feeds.len() as f64);
+    [("is_standby", "1 on a standby.", status.standby.is_some().into()), fed].into_iter().chain(lag)
 }
 
 /// Only a node that has an archive has these.

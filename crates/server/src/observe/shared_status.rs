@@ -2,12 +2,16 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use tidemark_core::Client;
+use tidemark_core::standby::Standby;
 use tidemark_core::status::Status;
 use tidemark_etcd::pb::ResponseHeader;
 use tidemark_formats::ClusterVersion;
+use tidemark_log::{Index, Mode};
 use tidemark_replica::{Membership, Replica, Waiting};
 use tokio::sync::Notify;
 
@@ -33,12 +37,17 @@ pub(crate) struct SharedStatus {
     dropped_out: Notify,
     membership: Mutex<Membership>,
     published: Notify,
+    /// The names of the standbys that this node feeds. Each lasts as long as its feed.
+    fed: Mutex<Vec<Weak<str>>>,
     /// From when on the status is too old to show that the node is ready.
     stale_at: Mutex<Option<Instant>>,
 }
 
 impl SharedStatus {
-    pub fn publish(&self, status: Status) {
+    pub fn publish(&self, mut status: Status) {
+        self.fed
+            .lock()
+            .retain(|name| name.upgrade().map(|it| status.feeds.push(it.to_string())).is_some());
         self.cluster_id.store(status.cluster_id, Relaxed);
         self.member_id.store(status.member_id, Relaxed);
         self.term.store(status.term, Relaxed);
@@ -72,7 +81,34 @@ impl SharedStatus {
             && !replica.may_forward()
             && matches!(replica.waiting(), Some(Waiting::NoSeat { .. }));
         let is_out = identity.halt.is_some() || is_removed;
-        self.deters_clients.store(is_out || replica.should_deter_clients(), Relaxed);
+        self.note_out(is_out, replica.should_deter_clients());
+    }
+
+    /// The same for a standby, which has this status.
+    pub fn note_standby(&self, standby: &Standby<impl Client>, status: &Status) {
+        self.note_membership(standby.membership());
+        self.has_leader.store(status.leader.is_some(), Relaxed);
+        self.has_replayed.store(standby.has_caught_up(), Release);
+        self.note_out(status.halted, standby.should_deter_clients());
+    }
+
+    /// Lists a standby in the status, until the result is dropped.
+    pub fn list_as_fed(&self, name: &str) -> Arc<str> {
+        let name = Arc::from(name);
+        self.fed.lock().push(Arc::downgrade(&name));
+        name
+    }
+
+    /// The tidemark, and the cluster's durability. There are none without a cluster.
+    pub fn tidemark(&self) -> Option<(Index, Mode)> {
+        let mode = self.membership.lock().cluster?.mode;
+        let status = self.status.lock();
+        // All that a standby has is below it, and its status may be a tick old.
+        Some((Index(if status.standby.is_some() { u64::MAX } else { status.tidemark_index }), mode))
+    }
+
+    fn note_out(&self, is_out: bool, deters_clients: bool) {
+        self.deters_clients.store(is_out || deters_clients, Relaxed);
         let was_out = self.is_out.swap(is_out, Relaxed);
         if is_out && !was_out {
             self.dropped_out.notify_waiters();

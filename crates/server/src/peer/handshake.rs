@@ -6,6 +6,7 @@
 //! A connection for a [challenge](super::challenge) has neither TLS nor hellos.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -51,6 +52,10 @@ pub(crate) enum Purpose {
     Lifeline,
     /// One [challenge](super::challenge), and its response if there is one.
     Challenge,
+    /// The [messages](super::standby_link) of a standby and its source.
+    Standby,
+    /// The requests of a standby's fetch or repair.
+    StandbyState,
 }
 
 impl Purpose {
@@ -123,9 +128,24 @@ pub(crate) struct Handshake {
 
 impl Handshake {
     pub fn new(config: &Config, identity: &Identity, tls: PeerTls, roster: SharedRoster) -> Self {
+        Self::of(config, (identity.name.clone(), identity.disk), tls, roster)
+    }
+
+    /// That of a standby, which has no disk id and dials no member as such.
+    pub fn of_standby(config: &Config, tls: PeerTls) -> Self {
+        let name = config.name.parse().expect("the settings have been checked");
+        Self::of(config, (name, DiskId(0)), tls, tokio::sync::watch::channel(Arc::default()).1)
+    }
+
+    fn of(
+        config: &Config,
+        (name, disk): (Name, DiskId),
+        tls: PeerTls,
+        roster: SharedRoster,
+    ) -> Self {
         Self {
-            name: identity.name.clone(),
-            disk: identity.disk,
+            name,
+            disk,
             occupants: Occupants::new(),
             dialler: Dialler::default(),
             tls,
@@ -168,16 +188,26 @@ impl Handshake {
         dialled
     }
 
-    /// The dialler's side of the handshake, at one of the host's addresses.
-    async fn greet(
+    /// Says what a new connection is for, and begins TLS if that is on.
+    pub(super) async fn connect(
         &self,
         mut socket: TcpStream,
         host: &str,
         purpose: Purpose,
-    ) -> io::Result<(Stream, Hello)> {
+    ) -> io::Result<Stream> {
         self.configure_socket(&socket, purpose)?;
         socket.write_all(&purpose.preface()).await?;
-        let mut stream = self.tls.connect(host, socket).await?;
+        self.tls.connect(host, socket).await
+    }
+
+    /// The dialler's side of the handshake, at one of the host's addresses.
+    async fn greet(
+        &self,
+        socket: TcpStream,
+        host: &str,
+        purpose: Purpose,
+    ) -> io::Result<(Stream, Hello)> {
+        let mut stream = self.connect(socket, host, purpose).await?;
         let exchange = async {
             send_hello(&mut stream, &self.hello()).await?;
             receive_hello(&mut stream).await
@@ -255,6 +285,8 @@ impl Handshake {
             Purpose::Values,
             Purpose::Lifeline,
             Purpose::Challenge,
+            Purpose::Standby,
+            Purpose::StandbyState,
         ];
         let purpose = purposes.into_iter().find(|it| *it as u8 == preface[MAGIC.len()]);
         let purpose = purpose.filter(|_| preface.starts_with(&MAGIC)).ok_or_else(|| {
@@ -365,7 +397,7 @@ impl Handshake {
 
     fn configure_socket(&self, socket: &TcpStream, purpose: Purpose) -> io::Result<()> {
         socket.set_nodelay(true)?;
-        if purpose == Purpose::Transfer {
+        if matches!(purpose, Purpose::Transfer | Purpose::StandbyState) {
             return Ok(());
         }
         // Across a partition TCP backs off for minutes. A new connection heals at once.

@@ -22,7 +22,7 @@ use super::acceptor::Port;
 use super::frame::{Frames, HEADER_BYTES, MESSAGE_BYTES_MAX, invalid};
 use super::handshake::LiveCaller;
 use super::receiver::{ReadingThreads, Receiver, Seat};
-use super::{Handshake, Peer, PeerEvent, Purpose, invitations, lifeline};
+use super::{Handshake, Peer, PeerEvent, Purpose, StandbyCaller, invitations, lifeline};
 use crate::mailbox::Mailbox;
 use crate::moving::{self, Registration};
 use crate::net::connection_pool::ConnectionPool;
@@ -47,6 +47,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct PeerListener {
     handshake: Handshake,
     events: Mailbox<PeerEvent>,
+    standbys: Mailbox<StandbyCaller>,
     threads: Arc<ReadingThreads>,
     catch_up: CatchUp,
     /// Connections that have sent nothing yet.
@@ -65,10 +66,16 @@ pub(crate) struct PeerListener {
 
 impl PeerListener {
     /// Messages are read where `receiver` says, and `catch_up` serves transfers and values.
-    pub fn new(receiver: &Receiver, events: Mailbox<PeerEvent>, catch_up: CatchUp) -> Self {
+    pub fn new(
+        receiver: &Receiver,
+        events: Mailbox<PeerEvent>,
+        standbys: Mailbox<StandbyCaller>,
+        catch_up: CatchUp,
+    ) -> Self {
         Self {
             handshake: catch_up.handshake.clone(),
             events,
+            standbys,
             threads: receiver.threads(),
             catch_up,
             silent: ConnectionPool::small(CONNECTIONS_MAX),
@@ -116,13 +123,16 @@ impl PeerListener {
         from: SocketAddr,
         lifelines: &mpsc::UnboundedSender<OwnedFd>,
     ) -> io::Result<()> {
-        let purpose =
-            hold(&self.silent, from.ip(), self.handshake.read_purpose(&mut socket)).await?;
+        let purpose = self.silent.hold(from.ip(), self.handshake.read_purpose(&mut socket)).await?;
         let runtime = match purpose {
             Purpose::Control | Purpose::Bulk => &self.threads.driver,
             Purpose::Transfer | Purpose::Values => &self.catch_up.runtime,
+            Purpose::Standby | Purpose::StandbyState => {
+                self.standbys.post((socket.into_std()?, from, purpose));
+                return Ok(());
+            }
             Purpose::Challenge => {
-                return hold(&self.handshaking, from.ip(), self.handshake.respond(socket)).await;
+                return self.handshaking.hold(from.ip(), self.handshake.respond(socket)).await;
             }
             Purpose::Lifeline => {
                 let lifeline = socket.as_fd().try_clone_to_owned()?;
@@ -158,7 +168,7 @@ impl PeerListener {
     async fn greet(&self, socket: TcpStream, from: SocketAddr) -> io::Result<(Stream, Peer)> {
         let mut live = None;
         let handshake = Box::pin(self.handshake.accept(socket, &mut live));
-        let accepted = hold(&self.handshaking, from.ip(), handshake).await;
+        let accepted = self.handshaking.hold(from.ip(), handshake).await;
         if let Some(LiveCaller { name, refused, invitation }) = live {
             if let Some(invitation) = invitation {
                 self.events.post(PeerEvent::Invited(name.clone(), invitation));
@@ -208,7 +218,7 @@ impl PeerListener {
         let pool = if is_listed { &self.listed } else { &self.unlisted };
         tokio::select! {
             biased;
-            ended = hold(pool, peer.name.clone(), work) => ended,
+            ended = pool.hold(peer.name.clone(), work) => ended,
             refusal = self.handshake.distrusted(peer) => Err(refusal),
         }
     }
@@ -278,17 +288,6 @@ impl PeerListener {
     }
 }
 
-/// Runs `work` in a slot of `pool`, and fails if a newer connection takes that slot.
-async fn hold<S: Ord + Clone, T>(
-    pool: &ConnectionPool<S>,
-    source: S,
-    work: impl Future<Output = io::Result<T>>,
-) -> io::Result<T> {
-    let slot = pool.admit(source).expect("no slot in a peer's pool is pinned");
-    let crowded_out = || Err(io::Error::other("too many connections are open to the peer port"));
-    slot.hold(work).await.unwrap_or_else(crowded_out)
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
@@ -353,7 +352,8 @@ mod tests {
             let ((sender, events), receiver) = (unbounded_channel(), Receiver::new(runtime, None));
             let mailbox =
                 Mailbox::new(move |event| drop(sender.send((event, thread::current().id()))));
-            let listener = Arc::new(PeerListener::new(&receiver, mailbox, catch_up));
+            let listener =
+                Arc::new(PeerListener::new(&receiver, mailbox, Mailbox::new(drop), catch_up));
             let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
             Self { listener, socket, events, leader, receiver, _kept: (publisher, home) }
         }

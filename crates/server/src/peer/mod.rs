@@ -14,6 +14,7 @@
 //! `receiver` says which thread reads. `catch_up` and `transfer` help a member that has fallen behind.
 //! `comparison` looks for rows that differ between members, and `tail` for the bad entries of a log that was cut.
 //! `lifeline` and `acceptor` show a follower at once that its leader has been killed.
+//! `standby_link` is the connection of a standby, which is no member.
 
 mod acceptor;
 pub(crate) mod base_entry;
@@ -28,14 +29,15 @@ mod lifeline;
 mod occupants;
 mod outbound;
 mod protocol;
-mod read_threads;
+pub(crate) mod read_threads;
 mod receiver;
 mod redial;
 mod resend_check;
 mod riders;
 mod roster;
+pub(crate) mod standby_link;
 pub(crate) mod state_call;
-mod state_server;
+pub(crate) mod state_server;
 mod tail;
 pub(crate) mod transfer;
 pub(crate) mod values;
@@ -51,6 +53,9 @@ pub(crate) use self::inbound::PeerListener;
 pub(crate) use self::outbound::Links;
 pub(crate) use self::receiver::Receiver;
 pub(crate) use self::roster::{Peer, RosterPublisher};
+
+/// A connection to the peer port that has said no more than what a standby wants it for, and its origin.
+pub(crate) type StandbyCaller = (std::net::TcpStream, std::net::SocketAddr, Purpose);
 
 /// Bytes from the kernel's generator. TLS cannot work without that either.
 pub(crate) fn unpredictable<const N: usize>() -> [u8; N] {

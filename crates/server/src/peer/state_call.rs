@@ -121,7 +121,7 @@ impl Patience {
 #[error("it has another disk now")]
 pub(super) struct DiskReplaced;
 
-async fn exchange(
+pub(super) async fn exchange(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     request: &[u8],
     silence_max: Duration,

@@ -29,18 +29,30 @@ pub(crate) struct StateServer {
 
 impl StateServer {
     /// Answers the requests on `stream`, for as long as `peer` is a member.
-    pub async fn serve(&self, mut stream: Stream, peer: &Peer, purpose: Purpose) -> io::Result<()> {
+    pub async fn serve(&self, stream: Stream, peer: &Peer, purpose: Purpose) -> io::Result<()> {
+        self.serve_while(stream, (&peer.name, purpose), |_| self.check_partner(peer)).await
+    }
+
+    /// Answers each request of the node with this `name` that passes `check`, both before and after the work.
+    pub(super) async fn serve_while(
+        &self,
+        mut stream: Stream,
+        (name, purpose): (&str, Purpose),
+        check: impl Fn(&StateRequest) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut frames = Frames::new(StateRequest::BYTES_MAX);
         // The asking end hangs up when it has no more to ask.
         while let Ok(request) = receive(&mut stream, &mut frames, IDLE_MAX).await {
             let request =
                 StateRequest::decode(&request).ok_or_else(|| invalid("a request is malformed"))?;
-            self.check_partner(peer)?;
+            check(&request)?;
             if let StateRequest::Summary { at_least: Some(_), .. } = request {
-                tracing::info!("sending the state to {}", peer.name);
+                tracing::info!("sending the state to {name}");
             }
             let reply =
-                while_saying_so(&mut stream, self.answer(request, purpose), SILENCE_MAX).await?;
+                while_saying_so(&mut stream, self.answer(request.clone(), purpose), SILENCE_MAX)
+                    .await?;
+            check(&request)?;
             timeout(IDLE_MAX, send(&mut stream, &reply)).await??;
         }
         Ok(())

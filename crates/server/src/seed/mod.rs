@@ -1,6 +1,8 @@
 //! What a starting node shares with the tools in `tidemark-offline`, which make a stopped node's directory a seed.
 
 pub mod clock;
+mod from_archive;
+mod standby_record;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -9,6 +11,8 @@ use tidemark_core::LogDirectory;
 use tidemark_log::{Found, Log, RealDisk};
 use tidemark_replica::{BootError, ClusterVersion, Identity, Name};
 
+pub use self::from_archive::{CheckBase, Step, fill_state};
+pub use self::standby_record::StandbyRecord;
 use crate::error::NodeError;
 
 /// The name of a seed whose disk had lost its log, and its name with that. No `--initial-cluster` can list it.

@@ -41,6 +41,7 @@ mod seeds;
 mod senders;
 mod slow_leader;
 mod staging;
+mod standby;
 mod survivors;
 mod three_hops;
 mod undetectable;

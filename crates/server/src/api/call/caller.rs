@@ -31,6 +31,8 @@ pub(crate) struct Terms {
     pub(in crate::api) must_be_cheap: bool,
     /// What the first attempt may use. A task that raises this must itself bound the number of its calls.
     pub(in crate::api) allowance: Allowance,
+    /// Whether it is one attempt at a standby's call, so that no further one is made here.
+    pub(in crate::api) is_relayed: bool,
 }
 
 /// Takes over a call whose range has turned out to be too large for an ordinary reply.
@@ -149,6 +151,10 @@ impl Client for Caller {
         stream.reserved = None;
         stream.reserved = stream.responder.charge.account().charge(Pool::Calls, bytes).ok();
         stream.reserved.is_some()
+    }
+
+    fn is_relay(&self) -> bool {
+        matches!(self, Self::Task(_, terms) if terms.is_relayed)
     }
 
     fn keeps_up(&self) -> bool {

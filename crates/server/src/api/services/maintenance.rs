@@ -55,7 +55,7 @@ fn status(service: &Service) -> pb::StatusResponse {
         raft_index: status.committed_index,
         raft_term: status.term,
         raft_applied_index: status.applied_index,
-        is_learner: matches!(status.role, Role::Learner | Role::Joining),
+        is_learner: matches!(status.role, Role::Learner | Role::Joining | Role::Standby),
         errors,
     }
 }

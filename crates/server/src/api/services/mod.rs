@@ -16,6 +16,7 @@ pub(super) mod locks;
 pub(super) mod maintenance;
 pub(super) mod node;
 pub(super) mod snapshot;
+pub(super) mod standbys;
 pub(super) mod upgrade;
 pub(super) mod vouch;
 pub mod watch;

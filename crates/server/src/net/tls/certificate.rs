@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
+use sha2::{Digest, Sha256};
 use tidemark_etcd::certificate::Fields;
 
 use super::Stream;
@@ -44,6 +45,13 @@ impl PeerCertificate {
     /// Its common name, which may be empty. Of several it is the last, as in etcd.
     pub fn common_name(&self) -> &[u8] {
         &self.common_name
+    }
+
+    /// The SHA-256 of its public key, which a renewal may keep. It is that of the whole certificate if that cannot be parsed.
+    pub fn key_hash(&self) -> [u8; 32] {
+        let key =
+            ParsedCertificate::try_from(&self.chain[0]).map(|it| it.subject_public_key_info());
+        Sha256::digest(key.as_deref().unwrap_or(&self.chain[0])).into()
     }
 
     pub(super) fn chain(&self) -> &[CertificateDer<'static>] {

@@ -61,6 +61,12 @@ fn error_in<E: ToString>(path: &Path) -> impl FnOnce(E) -> TlsError {
     move |reason| TlsError { path: path.to_owned(), reason: reason.to_string() }
 }
 
+/// The hash by which root admits the standby that has the certificate in this PEM file.
+pub fn key_hash_in(path: &Path) -> Result<[u8; 32], TlsError> {
+    let certificate = PeerCertificate::new(certificates(path)?);
+    certificate.map(|it| it.key_hash()).ok_or_else(|| error_in(path)("it has no certificate"))
+}
+
 /// A certificate, its key and the trusted authorities, as their files were at one moment.
 struct Credentials {
     files: TlsFiles,
@@ -184,7 +190,10 @@ impl PeerCredentials {
 
     /// Checks this node's own certificate as a peer with the same authorities would.
     fn check_own(&self, chain: &[CertificateDer<'_>]) -> Result<(), String> {
-        if !certificate::is_valid_for(&chain[0], &self.own_host) {
+        // A standby that listens everywhere does not know how it is dialled.
+        let is_unknown =
+            self.own_host.parse::<std::net::IpAddr>().is_ok_and(|it| it.is_unspecified());
+        if !is_unknown && !certificate::is_valid_for(&chain[0], &self.own_host) {
             return Err(format!("it is not valid for this member's host, {}", self.own_host));
         }
         let now = SystemTime::now();

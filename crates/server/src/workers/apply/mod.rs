@@ -57,6 +57,8 @@ pub enum Report {
     /// The hash at a milestone, for replicas to compare. It comes before the `Applied` that
     /// covers it.
     Hash(Progress),
+    /// A membership entry has been applied. This too comes before the `Applied` that covers it.
+    Membership(Membership),
     /// The state is durable up to here.
     SnapshotSaved(Position),
     /// The store's write pressure, which rises as compaction falls behind, has changed noticeably

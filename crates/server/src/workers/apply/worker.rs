@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
-use tidemark_kv::{Integrity, Progress, has_corrupt_effects, link};
+use tidemark_kv::{Integrity, Membership, Progress, has_corrupt_effects, kind, link};
 use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
 use tidemark_scheduler::{Class, Scheduler, Turn};
@@ -231,6 +231,13 @@ impl<R: FnMut(Report)> Worker<R> {
     fn note_applied(&mut self, entries: &[Entry], milestones: Vec<Progress>) {
         for milestone in milestones {
             (self.report)(Report::Hash(milestone));
+        }
+        for Entry { index, payload, .. } in entries.iter().filter(|it| it.kind == kind::MEMBERSHIP)
+        {
+            (self.report)(Report::Membership(Membership {
+                index: *index,
+                payload: payload.clone(),
+            }));
         }
         self.report_applied();
         self.poll_at = self.poll_at.min(Instant::now() + POLL_BUSY);

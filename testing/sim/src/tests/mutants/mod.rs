@@ -33,7 +33,12 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         _ if mutant == Mutant::AddIgnoresBounds => {
             Some(sales::a_capacity_is_sold_out_and_never_oversold)
         }
-        Area::Archive | Area::Deletes | Area::Ledger | Area::Rights | Area::Store => None,
+        Area::Archive
+        | Area::Deletes
+        | Area::Ledger
+        | Area::Rights
+        | Area::Standby
+        | Area::Store => None,
         Area::Members => members::scenario_test(mutant),
     }
 }
@@ -44,6 +49,7 @@ fn is_caught(mutant: Mutant) -> bool {
             Area::Archive => return super::archive::random_runs_notice(mutant),
             Area::Leases => return super::leases::random_runs_notice(mutant),
             Area::Rights => return rights::model_notices(mutant),
+            Area::Standby => return super::standby::random_runs_notice(mutant),
             Area::Deletes => deletes::SEEDS,
             _ if past::MUTANTS.contains(&mutant) => past::SEEDS,
             _ => 0..10_000,
