@@ -102,9 +102,8 @@ impl Class {
 
     /// Whether it yields to slow commits, and not only to a slow log. Commits are quickest once a member that
     /// is a little behind has caught up. Blobs that wait cost more I/O later, and a late snapshot a longer replay.
-    /// A proof keeps only one follower busy, and would take nine minutes for 2 TB at its floor.
     pub(crate) fn yields_to_commits(self) -> bool {
-        !matches!(self, Self::OldLog | Self::Blobs | Self::State | Self::Proof)
+        !matches!(self, Self::OldLog | Self::Blobs | Self::State)
     }
 
     /// Whether a member that is behind needs this work in order to catch up.

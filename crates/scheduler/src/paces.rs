@@ -23,6 +23,9 @@ const BUSY_TIME: Duration = Duration::from_secs(2);
 /// Syncs and commits are slow beyond these multiples of their baselines.
 const SLOW_SYNC: f64 = 1.3;
 const SLOW_COMMIT: f64 = 1.1;
+/// A proof keeps only one follower busy, and would take nine minutes for 2 TB at its floor. So while commits can do
+/// without that follower, it yields only to syncs that are slower by this many seconds more, as on a saturated disk.
+const PROOF_MARGIN: f64 = 2e-3;
 const BASELINE_AGE_MAX: Duration = Duration::from_secs(3);
 /// A class wants more once it uses this share of its rate.
 const USED_SHARE: f64 = 0.7;
@@ -52,6 +55,8 @@ pub struct Observation {
     pub commit_time: Duration,
     /// How many members share the sending of a state.
     pub donors: usize,
+    /// Whether the voters that have a state make a majority without this member, which does not lead.
+    pub is_spare: bool,
     /// The cluster's phase.
     pub phase: Phase,
     /// Whether this member is catching up, so that no commit waits for its log.
@@ -170,6 +175,7 @@ impl Paces {
         );
         let (is_log_slow, are_commits_slow) =
             (self.syncs.finds_slow(sync, SLOW_SYNC), self.commits.finds_slow(commit, SLOW_COMMIT));
+        let is_disk_saturated = self.syncs.finds_slow(sync - PROOF_MARGIN, SLOW_SYNC);
 
         let (is_probe, is_lull) = (self.is_probe(start), from.phase == Phase::Lull);
         let is_at_floor = |class: Class| used(class) * USED_SHARE <= self.floor(class);
@@ -189,12 +195,16 @@ impl Paces {
             let (terms, used, rate) = (class.terms(), used(class), &mut self.rates[class as usize]);
             let is_outpaced =
                 class == Class::Backup && *rate < BACKUP_OVER_WRITES * self.log_bytes_per_sec;
-            let yields_to_commits = class.yields_to_commits() && !is_outpaced;
+            let is_slowing = if class == Class::Proof && to.is_spare {
+                is_disk_saturated
+            } else {
+                is_log_slow || (are_commits_slow && class.yields_to_commits() && !is_outpaced)
+            };
             if used == 0.0 {
                 *rate *= (terms.resting / *rate).powf(RETURN_SHARE);
             } else if class.takes_turns() && !start.log.has_turn {
                 continue;
-            } else if is_log_slow || (are_commits_slow && yields_to_commits) {
+            } else if is_slowing {
                 *rate = used.clamp(*rate * USED_SHARE_MIN, *rate) * terms.cut;
             } else if used >= *rate * USED_SHARE {
                 *rate *= terms.growth;
@@ -350,17 +360,25 @@ mod tests {
     }
 
     #[test]
-    fn only_a_slow_log_keeps_a_backup_from_outrunning_the_writes_or_slows_a_proof() {
-        for (class, quick_mb) in [(Class::Backup, 160.0..240.0), (Class::Proof, 560.0..4000.0)] {
-            let rate_on = |disk_mb| {
-                let mut run = Run { crowding_mb: 1.0, ..Run::on_disk_of(disk_mb) };
-                run.greedy(&[], 10);
-                run.greedy(&[class], 10);
-                run.greedy(&[class], 10).0[class as usize]
-            };
-            assert!(quick_mb.contains(&rate_on(4000.0)), "{class:?}: {}", rate_on(4000.0));
-            assert!(rate_on(300.0) < 150.0, "{class:?}: {}", rate_on(300.0));
-        }
+    fn only_a_slow_log_keeps_a_backup_from_outrunning_the_writes() {
+        let rate_on = |disk_mb| rate_beside_slow_commits(Class::Backup, disk_mb, false);
+        assert!((160.0..240.0).contains(&rate_on(4000.0)), "{}", rate_on(4000.0));
+        assert!(rate_on(300.0) < 150.0, "{}", rate_on(300.0));
+    }
+
+    #[test]
+    fn a_proof_takes_most_of_a_spare_members_disk_and_little_of_any_other() {
+        let rate = |disk_mb, is_spare| rate_beside_slow_commits(Class::Proof, disk_mb, is_spare);
+        assert!((500.0..850.0).contains(&rate(1000.0, true)), "{}", rate(1000.0, true));
+        assert!(rate(4000.0, false) < 150.0, "{}", rate(4000.0, false));
+    }
+
+    fn rate_beside_slow_commits(class: Class, disk_mb: f64, is_spare: bool) -> f64 {
+        let mut run = Run { crowding_mb: 1.0, ..Run::on_disk_of(disk_mb) };
+        run.log.is_spare = is_spare;
+        run.greedy(&[], 10);
+        run.greedy(&[class], 10);
+        run.greedy(&[class], 10).0[class as usize]
     }
 
     #[test]

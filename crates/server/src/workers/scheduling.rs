@@ -61,6 +61,8 @@ impl Scheduling {
             commit_time: self.commit_time,
             // The leader is spared.
             donors: replica.voters_with_a_state().saturating_sub(1),
+            is_spare: !replica.is_leader()
+                && replica.voters_with_a_state() > voters().count() / 2 + 1,
             phase: Phase::at(now),
             is_behind: replica.is_far_behind(),
             has_turn,
