@@ -5,10 +5,12 @@
 //! a quiet node applies each entry as soon as it commits.
 
 use tidemark_kv::auth::Policy;
-use tidemark_kv::{Patch, RecentRows, Request, kind};
+use tidemark_kv::{Cost, Patch, RecentRows, kind};
 use tidemark_log::{Entry, Index};
 
+use crate::call::{Call, Operation};
 use crate::output::Output;
+use crate::round::Round;
 use crate::writes::Limits;
 
 /// A batch is due once it is this share of what a leader may have proposed and not yet applied.
@@ -49,8 +51,13 @@ impl Applying {
         self.recent.shown()
     }
 
-    pub fn patch_for(&mut self, request: &Request) -> Patch {
-        self.recent.patch_for(request)
+    /// The recent rows that a read needs, or all the reads of a barrier.
+    pub fn patch_for(&mut self, read: &Call, round: &mut Round) -> Patch {
+        let Operation::Barrier(barrier) = &read.operation else {
+            return self.recent.patch_for(read.request());
+        };
+        round.spend(Cost::of_rows(barrier.rows.count()));
+        self.recent.patch_for_all(&barrier.rows)
     }
 
     pub fn note_policy(&mut self, index: Index, policy: Policy) {

@@ -4,24 +4,28 @@
 //! then be served, the barrier is answered with a [`Pass`]. Where a read would be forwarded, it fails, and its reads
 //! come to the core one by one.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidemark_etcd::pb::RangeRequest;
-use tidemark_kv::{Context, Meter, Patch, Refusal, Request, Response, View, read_within};
+use tidemark_kv::{
+    Context, Meter, NamedRows, Patch, Refusal, Request, Response, View, read_within,
+};
 use tidemark_log::Index;
 
 use crate::failure::Failure;
 
 /// What some reads ask of the core together. Only [`SharedReads`](crate::SharedReads) makes one.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Barrier {
     pub(crate) is_serializable: bool,
+    /// The rows that its reads name. Its pass has the recent changes to these, and to no others.
+    pub(crate) rows: Arc<NamedRows>,
 }
 
 impl Barrier {
-    /// The read as which it is routed. That names a range, so its patch has all that the store lacks.
-    pub(crate) fn request(self) -> &'static Request {
+    /// The read as which it is routed.
+    pub(crate) fn request(&self) -> &'static Request {
         static READS: LazyLock<[Request; 2]> = LazyLock::new(|| {
             let [key, range_end] = [Bytes::from_static(b"\x01"), Bytes::from_static(b"\x01")];
             let nothing = RangeRequest { key, range_end, ..RangeRequest::default() };
@@ -52,16 +56,6 @@ pub struct Pass {
 impl Pass {
     pub(crate) fn new(applied: Index, patch: Patch, context: Context) -> Self {
         Self { at_least: applied, patch, context }
-    }
-
-    /// Its reads show this entry, or a later one.
-    pub(crate) fn shown(&self) -> Index {
-        self.at_least.max(self.patch.through())
-    }
-
-    /// See [`Patch::for_another_view`].
-    pub(crate) fn for_another_view(&self) -> Self {
-        Self { patch: self.patch.for_another_view(), ..*self }
     }
 
     /// The rows of one request's keys, if they suffice. See [`Patch::alone`].

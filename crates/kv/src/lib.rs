@@ -67,7 +67,7 @@ pub use ops::contender::contender_key;
 pub use ops::quarantine::Quarantine;
 pub use ops::range::NOT_COUNTED;
 pub use prefetch::{Prefetched, prefetch};
-pub use recent::{Patch, RecentRows};
+pub use recent::{NamedRows, Patch, RecentRows};
 pub use refusal::Refusal;
 pub use request::Request;
 pub use request::authorise::changes_policy;

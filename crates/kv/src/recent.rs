@@ -148,18 +148,31 @@ impl RecentRows {
     /// What the store may lack of the keys that a request names. A [wide](Request::is_wide) request
     /// gets all that the store may lack.
     pub fn patch_for(&mut self, request: &Request) -> Patch {
+        if !request.is_wide() {
+            let arena = Bump::new();
+            let needs = Needs::of(&RequestRef::of(request, &arena));
+            return self.patch_of_rows(needs.spans().map(|(table, span)| (table, span.start())));
+        }
+        if !self.joins_store() {
+            return Patch::default();
+        }
+        Patch { runs: self.unstored.share(&self.rows), through: self.through, ..Patch::default() }
+    }
+
+    /// One patch for several requests. It serves only those whose rows are `named`.
+    pub fn patch_for_all(&self, named: &NamedRows) -> Patch {
+        self.patch_of_rows(named.iter())
+    }
+
+    fn patch_of_rows<'a>(&self, rows: impl Iterator<Item = (Table, &'a [u8])>) -> Patch {
         let mut patch = Patch::default();
         if !self.joins_store() {
             return patch;
         }
         patch.through = self.through;
-        if request.is_wide() {
-            patch.runs = self.unstored.share(&self.rows);
-            return patch;
-        }
         let mut is_complete = true;
-        for (table, span) in Needs::of(&RequestRef::of(request, &Bump::new())).spans() {
-            match self.rows.latest(table, span.start()).map(|found| found.shared()) {
+        for (table, key) in rows {
+            match self.rows.latest(table, key).map(|found| found.shared()) {
                 Some((key, latest)) => patch.rows.insert(table, key, latest),
                 None => is_complete = false,
             }
@@ -167,6 +180,44 @@ impl RecentRows {
         let known = self.policy.as_ref().filter(|(at, _)| is_complete && *at == self.stored);
         patch.policy_if_complete = known.map(|(_, policy)| policy.clone());
         patch
+    }
+}
+
+/// The rows that some requests name. They lie side by side, since another thread looks them up.
+#[derive(Debug, Default)]
+pub struct NamedRows {
+    keys: Vec<u8>,
+    /// The table of each row, and the length of its key.
+    rows: Vec<(Table, usize)>,
+}
+
+impl NamedRows {
+    /// None of the requests may be [wide](Request::is_wide).
+    pub fn of<'a>(requests: impl ExactSizeIterator<Item = &'a Request>) -> Self {
+        const USUAL_KEY_BYTES: usize = 48;
+        let mut keys = Vec::with_capacity(requests.len() * USUAL_KEY_BYTES);
+        let (mut rows, mut arena) = (Vec::with_capacity(requests.len()), Bump::new());
+        for request in requests {
+            assert!(!request.is_wide(), "a wide request needs rows that it does not name");
+            for (table, span) in Needs::of(&RequestRef::of(request, &arena)).spans() {
+                keys.extend_from_slice(span.start());
+                rows.push((table, span.start().len()));
+            }
+            arena.reset();
+        }
+        Self { keys, rows }
+    }
+
+    /// How many there are, with those that are named twice.
+    pub fn count(&self) -> usize {
+        self.rows.len()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Table, &[u8])> {
+        let mut rest = &self.keys[..];
+        self.rows
+            .iter()
+            .map(move |&(table, len)| (table, rest.split_off(..len).expect("each row has its key")))
     }
 }
 
@@ -202,13 +253,6 @@ impl Patch {
     /// The last entry that it covers.
     pub fn through(&self) -> Index {
         self.through.index
-    }
-
-    /// A copy of a wide request's patch. Each holds the entries that its first view lacks, and so serves only that view.
-    #[must_use]
-    pub fn for_another_view(&self) -> Self {
-        assert_eq!(self.rows.len(), 0, "a wide request has only runs");
-        Self { runs: self.runs.unheld(), through: self.through, ..Self::default() }
     }
 
     /// The state of the request's keys, if that needs no store and its values are intact and within `bytes_max`.

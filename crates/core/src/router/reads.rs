@@ -40,7 +40,7 @@ impl Router {
         while self.read_round.has_room()
             && let Some(call) = self.recent_reads.pop_applied(self.applying.shown())
         {
-            let patch = self.applying.patch_for(call.request());
+            let patch = self.applying.patch_for(&call, &mut self.read_round);
             self.serve(replica, call, patch);
         }
         while let Some(call) = self.store_reads.pop_applied(replica.applied()) {

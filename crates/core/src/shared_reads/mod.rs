@@ -10,7 +10,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_kv::{Cost, EncodedResponse, Meter, OnMiss, Request, View};
+use tidemark_kv::{Cost, EncodedResponse, Meter, NamedRows, OnMiss, Request, View};
 use tidemark_mutant::mutant;
 use tidemark_replica::{ELECTION_TICKS, is_worth_a_round};
 
@@ -35,6 +35,8 @@ const READS_IN_A_ROW_MAX: usize = 16;
 const REQUEST_BYTES_MAX: usize = 2 << 10;
 /// The core paces its questions to the other members too. So a read should wait far less for its barrier than for those.
 const BARRIERS_PER_ROUND: usize = 4;
+/// The core looks up the keys of a barrier all at once.
+const BARRIER_READS_MAX: usize = 256;
 /// Barriers count as this connection, so that they wait behind no client's calls. Serializable ones count as the one
 /// before it, since all others wait while there is no leader.
 const BARRIER_CONNECTION: u64 = u64::MAX - 2;
@@ -62,8 +64,6 @@ pub struct SharedReads<C> {
     tick: Duration,
     /// The linearizable reads that wait for a barrier, and the serializable ones.
     waiting: [Waiting<C>; 2],
-    /// The latest pass, while any read may use it. It shows at least as much as each earlier one.
-    pass: Option<Arc<Pass>>,
     connections: HashMap<u64, Connection<C>, foldhash::fast::FixedState>,
     /// The connections that have reads whose barrier has passed.
     line: VecDeque<u64>,
@@ -97,7 +97,8 @@ impl<C> Default for Waiting<C> {
 
 struct Connection<C> {
     open: usize,
-    passed: VecDeque<Read<C>>,
+    /// Each read has the pass of its own barrier, since no other covers its keys.
+    passed: VecDeque<(Read<C>, Arc<Pass>)>,
 }
 
 impl<C> SharedReads<C> {
@@ -106,7 +107,6 @@ impl<C> SharedReads<C> {
         Self {
             tick,
             waiting: Default::default(),
-            pass: None,
             connections: HashMap::default(),
             line: VecDeque::new(),
             open: 0,
@@ -164,7 +164,9 @@ impl<C> SharedReads<C> {
         }
         let is_serializable = self.waiting.iter().position(Waiting::is_barrier_due)? == 1;
         let waiting = &mut self.waiting[usize::from(is_serializable)];
-        let reads = std::mem::take(&mut waiting.unsent);
+        let count = waiting.unsent.len().min(BARRIER_READS_MAX);
+        let reads: Vec<_> = waiting.unsent.drain(..count).collect();
+        let rows = NamedRows::of(reads.iter().map(|it| &*it.request)).into();
         let timeout_ticks = reads.iter().map(|it| it.timeout_ticks).fold(ELECTION_TICKS, u64::min);
         waiting.barriers += 1;
         waiting.sent_reads += reads.len();
@@ -172,7 +174,7 @@ impl<C> SharedReads<C> {
         Some(NewCall {
             client: client_for(BarrierId { is_serializable, number: waiting.barriers }),
             connection: BARRIER_CONNECTION - u64::from(is_serializable),
-            operation: Operation::Barrier(Barrier { is_serializable }),
+            operation: Operation::Barrier(Barrier { is_serializable, rows }),
             allowance: Allowance::default(),
             timeout_ticks,
         })
@@ -198,23 +200,12 @@ impl<C> SharedReads<C> {
             }
             return;
         };
-        self.keep_later_pass(pass);
         for read in reads {
             let connection = self.connections.get_mut(&read.connection).expect("it has a read");
             if connection.passed.is_empty() {
                 self.line.push_back(read.connection);
             }
-            connection.passed.push_back(read);
-        }
-    }
-
-    /// The host may bring answers in any order.
-    ///
-    /// A read that follows the sale at revision 10 has passed, and waits for its turn. If the pass of an earlier
-    /// barrier replaced its own, it would show the slot as free.
-    fn keep_later_pass(&mut self, pass: Arc<Pass>) {
-        if self.pass.as_ref().is_none_or(|kept| kept.shown() <= pass.shown()) {
-            self.pass = Some(pass);
+            connection.passed.push_back((read, pass.clone()));
         }
     }
 
@@ -225,19 +216,17 @@ impl<C> SharedReads<C> {
 
     /// Serves some of those reads. `store` must have been taken after the last call of [`Self::finish_barrier`].
     pub fn take_turn(&mut self, store: &impl View, now: Duration, outcomes: &mut Vec<Outcome<C>>) {
-        let Some(pass) = self.pass.take() else { return };
         let mut turn = Round::new(TURN_COST + std::mem::take(&mut self.credit));
-        let this_turn = pass.for_another_view();
-        let state = this_turn.over(store).ok();
         while turn.has_room()
             && let Some(number) = self.line.pop_front()
         {
             for _ in 0..READS_IN_A_ROW_MAX {
                 let connection = self.connections.get_mut(&number).filter(|_| turn.has_room());
-                let Some(read) = connection.and_then(|it| it.passed.pop_front()) else { break };
+                let next = connection.and_then(|it| it.passed.pop_front());
+                let Some((read, pass)) = next else { break };
                 let meter = Meter::new(READ_COST_MAX);
-                let response = state.as_ref().and_then(|it| {
-                    it.without_waiting(OnMiss::GiveUp, || pass.read(it, &read.request, &meter))?
+                let response = pass.over(store).ok().and_then(|it| {
+                    it.without_waiting(OnMiss::GiveUp, || pass.read(&it, &read.request, &meter))?
                         .ok()
                 });
                 turn.spend(CALL_COST + meter.used());
@@ -251,7 +240,6 @@ impl<C> SharedReads<C> {
                 self.line.push_back(number);
             }
         }
-        self.pass = self.has_work().then_some(pass);
     }
 
     fn close(&mut self, read: &Read<C>, now: Duration) {
@@ -279,7 +267,8 @@ impl<C> Waiting<C> {
     }
 
     fn is_barrier_due(&self) -> bool {
-        is_worth_a_round(BARRIERS_PER_ROUND * self.unsent.len(), self.sent_reads)
+        self.unsent.len() >= BARRIER_READS_MAX
+            || is_worth_a_round(BARRIERS_PER_ROUND * self.unsent.len(), self.sent_reads)
     }
 }
 

@@ -44,6 +44,16 @@ impl Thread {
         self.reads.finish_barrier(id, answer, self.now, &mut self.outcomes);
     }
 
+    fn barriers(&mut self) -> Vec<BarrierId> {
+        std::iter::from_fn(|| self.barrier()).collect()
+    }
+
+    fn pass_all(&mut self, stored: u64) {
+        while let Some(barrier) = self.barrier() {
+            self.finish(barrier, Ok(pass(stored)));
+        }
+    }
+
     /// Returns the connections of the reads that have succeeded, and drops all other outcomes.
     fn turn(&mut self) -> Vec<u64> {
         self.reads.take_turn(&self.store, self.now, &mut self.outcomes);
@@ -73,7 +83,7 @@ fn a_barrier_releases_only_the_reads_that_arrived_before_it_was_sent() {
     thread.receive(2, 1);
     thread.finish(first, Ok(pass(1)));
     assert_eq!(thread.turn(), [1, 1]);
-    assert!(!thread.reads.has_work() && thread.reads.pass.is_none());
+    assert!(!thread.reads.has_work());
     let second = thread.barrier().unwrap();
     thread.finish(second, Ok(pass(1)));
     assert_eq!(thread.turn(), [2]);
@@ -103,10 +113,10 @@ fn a_pass_that_comes_late_does_not_let_reads_see_an_older_state() {
     thread.finish(early, Ok(pass(1)));
     // The store has been replaced by one that ends at entry 1.
     thread.reads.take_turn(&thread.store, thread.now, &mut thread.outcomes);
-    let is_left = |it: &Outcome<_>| {
-        matches!(it, Outcome::Call(NewCall { operation: Operation::PassedRead(_), .. }))
+    let [Outcome::Call(left), Outcome::Answer(1, Ok(_))] = &thread.outcomes[..] else {
+        panic!("only the read whose own pass is at entry 1 is served")
     };
-    assert!(thread.outcomes.len() == 2 && thread.outcomes.iter().all(is_left));
+    assert!(left.client == 2 && matches!(left.operation, Operation::PassedRead(_)));
 }
 
 #[test]
@@ -114,22 +124,21 @@ fn a_greedy_connection_slows_only_itself_and_a_turn_is_short() {
     let mut thread = Thread::new();
     thread.receive(1, 10_000);
     thread.receive(2, 1);
-    let barrier = thread.barrier().unwrap();
-    thread.finish(barrier, Ok(pass(1)));
+    thread.pass_all(1);
     let served = thread.turn();
     assert!(served.contains(&2) && served.len() < 50, "{served:?}");
 }
 
 #[test]
 fn a_thread_that_seldom_gets_a_turn_answers_as_many_reads_as_it_receives() {
-    let (mut thread, mut sent) = (Thread::new(), None);
+    let (mut thread, mut sent) = (Thread::new(), Vec::new());
     thread.store = MemoryState::default();
     for _ in 0..20 {
         (0..1000).for_each(|connection| thread.receive(connection, 1));
-        if let Some(barrier) = sent {
+        for barrier in sent {
             thread.finish(barrier, Ok(pass(0)));
         }
-        sent = thread.barrier();
+        sent = thread.barriers();
         thread.turn();
         assert_eq!(thread.reads.open, 1000);
     }
@@ -142,9 +151,7 @@ fn a_flood_is_shed_with_a_short_queue_and_a_quiet_connection_is_still_served() {
         thread.now = Duration::from_millis(millis);
         thread.receive(1, 100);
         thread.receive(2, 1);
-        if let Some(barrier) = thread.barrier() {
-            thread.finish(barrier, Ok(pass(1)));
-        }
+        thread.pass_all(1);
         quiet_served += thread.turn().iter().filter(|it| **it == 2).count();
     }
     assert!(thread.reads.open < 500, "{}", thread.reads.open);

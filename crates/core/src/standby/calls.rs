@@ -216,7 +216,7 @@ impl Calls {
             while self.round.has_room()
                 && let Some(read) = self.waits[queue].pop_applied(shown)
             {
-                let patch = self.applying.patch_for(read.request());
+                let patch = self.applying.patch_for(&read, &mut self.round);
                 self.serve(read, patch, situation, outputs);
             }
         }

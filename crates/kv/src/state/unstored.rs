@@ -135,11 +135,6 @@ pub(crate) struct Runs {
 }
 
 impl Runs {
-    /// The same runs, of which none is held yet.
-    pub fn unheld(&self) -> Self {
-        Self { lent: self.lent.clone(), held: OnceLock::new() }
-    }
-
     /// Takes hold of the runs that a view of the store at `applied` lacks. Returns whether they are all still there.
     ///
     /// A read takes a view at 9. The store then applies entry 10, which sells a slot, and that run is dropped. If the
