@@ -173,7 +173,7 @@ impl Turns {
         if !is_open.unwrap_or(false) {
             return Poll::Ready(Ok(()));
         }
-        while let Poll::Ready(Some(())) = receiving.poll_next_unpin(cx) {}
+        while !receiving.is_empty() && receiving.poll_next_unpin(cx).is_ready() {}
         if !self.tables.note_open(self.dispatcher.account.calls() + refused) {
             return Poll::Ready(Err(EVICTED));
         }

@@ -17,7 +17,8 @@ use crate::observe::slow_log::{Answered, Subject};
 
 pub(crate) enum Caller {
     /// A client of the `KV` service. The driver queues the answer on its connection.
-    Stream(Stream),
+    /// It is boxed, since a call passes through a dozen queues.
+    Stream(Box<Stream>),
     /// A task of this node, which makes a call as a part of some other method.
     Task(oneshot::Sender<Answer>, Terms),
 }
@@ -61,7 +62,7 @@ impl Caller {
         if is_write {
             responder.note_may_take_effect();
         }
-        Self::Stream(Stream {
+        Self::Stream(Box::new(Stream {
             responder,
             connection,
             is_write,
@@ -70,7 +71,7 @@ impl Caller {
             reserved: None,
             fallback,
             witness,
-        })
+        }))
     }
 
     /// The number of the client's connection.
@@ -92,7 +93,7 @@ impl Caller {
     pub fn answer(self, answer: Answer, status: &SharedStatus, metrics: &Metrics, now: Instant) {
         let Stream { responder, is_write, subject, began, reserved, fallback, witness, .. } =
             match self {
-                Self::Stream(stream) => stream,
+                Self::Stream(stream) => *stream,
                 Self::Task(sender, _) => return drop(sender.send(answer)),
             };
         let (method, took) = (responder.method, now.saturating_duration_since(began));

@@ -8,6 +8,7 @@
 //! - It follows its connection from [one thread to another](crate::api::placement).
 //! - It rewrites [a malformed header](crate::api::connection::authority) that some clients send.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
@@ -27,10 +28,13 @@ use crate::net::tls::Stream;
 
 /// The most that a corked socket collects. No account is charged for it, so it is small.
 const UNSENT_BYTES_MAX: usize = 16 << 10;
-/// Room for a few small replies, which come in three writes each.
-const UNSENT_BYTES_MIN: usize = 1 << 10;
+/// A few small frames.
+const FEW_FRAMES_BYTES: usize = 1 << 10;
 /// The most that one read takes. h2 parses all of that before the budget is looked at again.
 const READ_BYTES_MAX: usize = 32 << 10;
+
+// A thread collects all its connections' writes in one buffer, which so stays in its cache. An idle connection has none.
+thread_local!(static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 
 /// A handle on the socket. h2 has one, and the connection's task keeps another to cork it.
 #[derive(Clone)]
@@ -133,7 +137,7 @@ impl Socket {
 
     /// Whether the kernel has yet to deliver more than a few small frames.
     pub(in crate::api) fn has_backlog(&self) -> bool {
-        undelivered_bytes(tcp_of(&mut self.0.lock().stream)) > UNSENT_BYTES_MIN
+        undelivered_bytes(tcp_of(&mut self.0.lock().stream)) > FEW_FRAMES_BYTES
     }
 
     /// Discards what the client sends, until it closes its end.
@@ -180,6 +184,7 @@ impl State {
         if self.owes_flush {
             self.owes_flush = self.write(cx, AsyncWrite::poll_flush)?.is_pending();
         }
+        self.unsent.shrink_to_fit();
         Ok(())
     }
 
@@ -205,8 +210,10 @@ impl State {
         while !self.unsent.is_empty() {
             match ready!(Pin::new(&mut self.stream).poll_write(cx, &self.unsent))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                // The memory is freed, so that an idle connection holds none.
-                sent if sent == self.unsent.len() => self.unsent = Vec::new(),
+                sent if sent == self.unsent.len() => {
+                    self.unsent.clear();
+                    SPARE_BUFFER.set(std::mem::take(&mut self.unsent));
+                }
                 sent => drop(self.unsent.drain(..sent)),
             }
         }
@@ -260,8 +267,9 @@ impl AsyncWrite for Socket {
         let mut state = self.0.lock();
         let bytes: usize = slices.iter().map(|slice| slice.len()).sum();
         if state.is_corked && state.unsent.len() + bytes <= UNSENT_BYTES_MAX {
-            let room = bytes.max(UNSENT_BYTES_MIN.saturating_sub(state.unsent.len()));
-            state.unsent.reserve(room);
+            if state.unsent.capacity() == 0 {
+                state.unsent = SPARE_BUFFER.take();
+            }
             for slice in slices {
                 state.unsent.extend_from_slice(slice);
             }

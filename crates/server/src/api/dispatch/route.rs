@@ -1,5 +1,6 @@
 //! Maps the path of a gRPC call to the service that answers it.
 
+use http::HeaderName;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use tidemark_core::Failure;
@@ -55,7 +56,8 @@ impl Method {
 }
 
 pub(super) fn needs_leader(head: &Parts) -> bool {
-    head.headers.get(REQUIRE_LEADER_KEY).is_some_and(|value| value == "true")
+    let key = const { HeaderName::from_static(REQUIRE_LEADER_KEY) };
+    head.headers.get(key).is_some_and(|value| value == "true")
 }
 
 /// The error of a call for which there is no memory.

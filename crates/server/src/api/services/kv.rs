@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::HeaderValue;
 use http::request::Parts;
+use http::{HeaderName, HeaderValue};
 use tidemark_core::Failure;
 use tidemark_etcd::method;
 use tidemark_etcd::pb::LeaseGrantRequest;
@@ -96,7 +96,11 @@ pub(super) enum RangeCount {
 }
 
 fn range_count(head: &Parts) -> Result<RangeCount, Failure> {
-    match head.headers.get(RANGE_COUNT_KEY).map(HeaderValue::as_bytes) {
+    match head
+        .headers
+        .get(const { HeaderName::from_static(RANGE_COUNT_KEY) })
+        .map(HeaderValue::as_bytes)
+    {
         None | Some(b"exact") => Ok(RangeCount::Exact),
         Some(b"skip") => Ok(RangeCount::Skip),
         Some(_) => Err(Failure::Invalid(format!("{RANGE_COUNT_KEY} must be `exact` or `skip`"))),
@@ -105,7 +109,7 @@ fn range_count(head: &Parts) -> Result<RangeCount, Failure> {
 
 /// The time that a call's client has given it.
 pub(in crate::api) fn timeout_of(head: &Parts) -> Option<Duration> {
-    head.headers.get("grpc-timeout").and_then(parse_timeout)
+    head.headers.get(const { HeaderName::from_static("grpc-timeout") }).and_then(parse_timeout)
 }
 
 /// Reads a `grpc-timeout` header: up to eight digits and a unit.

@@ -1,7 +1,7 @@
 //! Tells the clients' libraries apart, since each has its own way to miss the end of a watcher.
 
-use http::HeaderMap;
 use http::header::USER_AGENT;
+use http::{HeaderMap, HeaderName};
 use tidemark_etcd::pb::WatchCreateRequest;
 
 /// etcd's Go client sends this metadata with every call, from an interceptor.
@@ -22,7 +22,7 @@ impl Library {
     pub fn of(headers: &HeaderMap) -> Self {
         match headers.get(USER_AGENT).and_then(|it| it.to_str().ok()) {
             Some(agent) if agent.contains("grpc-go") => {
-                if headers.contains_key(GO_CLIENT_KEY) {
+                if headers.contains_key(const { HeaderName::from_static(GO_CLIENT_KEY) }) {
                     Self::Go
                 } else {
                     Self::BareGo
