@@ -29,6 +29,11 @@ const TURN_COST: Cost = Cost { rows: 768, bytes: 256 << 10 };
 /// A turn is longer by this much for each read that has arrived since the last. Otherwise a thread that lacks time would
 /// spend nearly all of it on receiving reads, and answer each only after its client had given up.
 const ARRIVAL_COST: Cost = Cost { rows: 40, bytes: 4 << 10 };
+/// A read that comes from a socket with a backlog adds only this, which is a quarter of its cost.
+///
+/// A thread that served a flood as fast as it received it would leave the backlog in the sockets. The limit would not see
+/// it there, so nothing would be refused, and the writes on those connections would wait behind it until they timed out.
+const LATE_ARRIVAL_COST: Cost = Cost { rows: 5, bytes: 1 << 10 };
 /// A connection has so many reads served in a row, whose replies then share a write to its socket.
 const READS_IN_A_ROW_MAX: usize = 16;
 /// A larger request may name thousands of keys.
@@ -70,6 +75,8 @@ pub struct SharedReads<C> {
     open: usize,
     /// What the reads that have arrived since the last turn add to the next.
     credit: Cost,
+    /// Whether any of those came late, so that the thread must soon go back to its sockets.
+    is_behind: bool,
     limit: ReadLimit,
 }
 
@@ -111,6 +118,7 @@ impl<C> SharedReads<C> {
             line: VecDeque::new(),
             open: 0,
             credit: Cost::default(),
+            is_behind: false,
             limit: ReadLimit::default(),
         }
     }
@@ -126,11 +134,18 @@ impl<C> SharedReads<C> {
             && !call.allowance.costly
     }
 
-    /// Begins a read, or refuses it in a flood.
-    pub fn receive(&mut self, call: NewCall<C>, now: Duration) -> Option<Outcome<C>> {
+    /// Begins a read, or refuses it in a flood. It `is_late` if its connection has long had unread requests.
+    pub fn receive(
+        &mut self,
+        call: NewCall<C>,
+        is_late: bool,
+        now: Duration,
+    ) -> Option<Outcome<C>> {
         let NewCall { client, connection, operation, allowance, timeout_ticks } = call;
         let Operation::Kv(request) = operation else { unreachable!("it takes only reads") };
         self.limit.tick(now);
+        self.credit = self.credit + if is_late { LATE_ARRIVAL_COST } else { ARRIVAL_COST };
+        self.is_behind |= is_late;
         let own_reads = || self.connections.get(&connection).map_or(0, |it| it.open);
         if self.limit.room().is_some_and(|room| !room.admits(own_reads())) {
             return Some(Outcome::Answer(client, Err(Failure::Overloaded)));
@@ -138,7 +153,6 @@ impl<C> SharedReads<C> {
         self.limit.note_arrival();
         self.limit.note_start(1);
         self.open += 1;
-        self.credit = self.credit + ARRIVAL_COST;
         let idle = || Connection { open: 0, passed: VecDeque::new() };
         self.connections.entry(connection).or_insert_with(idle).open += 1;
         let waiting = &mut self.waiting[usize::from(may_be_stale(&request))];
@@ -216,7 +230,13 @@ impl<C> SharedReads<C> {
 
     /// Serves some of those reads. `store` must have been taken after the last call of [`Self::finish_barrier`].
     pub fn take_turn(&mut self, store: &impl View, now: Duration, outcomes: &mut Vec<Outcome<C>>) {
-        let mut turn = Round::new(TURN_COST + std::mem::take(&mut self.credit));
+        let is_behind = std::mem::take(&mut self.is_behind);
+        // Each turn costs a write to a socket, so little credit is saved up.
+        if is_behind && self.credit.is_within(TURN_COST) {
+            return;
+        }
+        let least = if is_behind { Cost::default() } else { TURN_COST };
+        let mut turn = Round::new(least + std::mem::take(&mut self.credit));
         while turn.has_room()
             && let Some(number) = self.line.pop_front()
         {

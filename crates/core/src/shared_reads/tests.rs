@@ -12,6 +12,7 @@ struct Thread {
     reads: SharedReads<u64>,
     store: MemoryState,
     now: Duration,
+    is_late: bool,
     outcomes: Vec<Outcome<u64>>,
 }
 
@@ -27,12 +28,13 @@ fn pass(stored: u64) -> Reply {
 impl Thread {
     fn new() -> Self {
         let (reads, store) = (SharedReads::new(TICK), state_with_long_value());
-        Self { reads, store, now: Duration::ZERO, outcomes: Vec::new() }
+        Self { reads, store, now: Duration::ZERO, is_late: false, outcomes: Vec::new() }
     }
 
     fn receive(&mut self, connection: u64, count: usize) {
         for _ in 0..count {
-            self.outcomes.extend(self.reads.receive(call(connection, read(0).operation), self.now));
+            let read = call(connection, read(0).operation);
+            self.outcomes.extend(self.reads.receive(read, self.is_late, self.now));
         }
     }
 
@@ -156,4 +158,29 @@ fn a_flood_is_shed_with_a_short_queue_and_a_quiet_connection_is_still_served() {
     }
     assert!(thread.reads.open < 500, "{}", thread.reads.open);
     assert!(quiet_served > 2400, "{quiet_served}");
+}
+
+/// Receiving a read takes the thread 15 µs, and so does serving it. A socket's turn has up to six.
+#[test]
+fn a_flood_that_a_thread_cannot_serve_is_refused_and_does_not_stay_in_the_socket() {
+    const STEP: Duration = Duration::from_micros(15);
+    const PER_SECOND: f64 = 45_000.0;
+    let (mut thread, mut received, mut served) = (Thread::new(), 0, 0);
+    thread.store = MemoryState::default();
+    let (mut drained_at, mut unread) = (Duration::ZERO, 0);
+    while thread.now < Duration::from_secs(5) {
+        unread = (thread.now.as_secs_f64() * PER_SECOND) as usize - received;
+        thread.is_late = thread.now > drained_at + Duration::from_millis(20);
+        let count = unread.min(6);
+        thread.receive(1, count);
+        thread.pass_all(0);
+        let answers = thread.turn().len();
+        (received, served) = (received + count, served + answers);
+        thread.now += STEP * (count + answers).max(1) as u32;
+        if count == unread {
+            drained_at = thread.now;
+        }
+    }
+    assert!(unread < 1000 && thread.reads.open < 1000, "{unread} and {}", thread.reads.open);
+    assert!(served > 80_000, "{served}");
 }

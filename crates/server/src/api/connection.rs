@@ -39,6 +39,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER_TIME_MAX: Duration = Duration::from_secs(5);
 /// How long one connection may keep the driver's thread at a time.
 const TURN: Duration = Duration::from_micros(100);
+/// A connection is *behind* once every turn has left work for this long.
+const BEHIND_AFTER: Duration = Duration::from_millis(20);
 
 type Http2 = h2::server::Connection<Socket, Outgoing>;
 
@@ -75,6 +77,7 @@ impl Connection {
             tables,
             has_calls: false,
             has_backlog: false,
+            unfinished_since: None,
         };
         let mut receiving = Receiving::new();
         let mut on_first_call = Some(on_first_call);
@@ -137,6 +140,8 @@ struct Turns {
     has_calls: bool,
     /// Whether the last turn left calls that h2 has read.
     has_backlog: bool,
+    /// Since when every turn has left work.
+    unfinished_since: Option<Instant>,
 }
 
 impl Turns {
@@ -178,8 +183,12 @@ impl Turns {
             return Poll::Ready(Err(EVICTED));
         }
         if self.has_backlog || socket.has_more() {
+            let since = *self.unfinished_since.get_or_insert(ends);
+            self.dispatcher.credentials.set_behind(ends > since + BEHIND_AFTER);
             // This wakes the task once the runtime has run the others and looked for new events.
             let _ = pin!(yield_now()).poll(cx);
+        } else if self.unfinished_since.take().is_some() {
+            self.dispatcher.credentials.set_behind(false);
         }
         Poll::Pending
     }

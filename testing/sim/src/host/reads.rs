@@ -17,7 +17,8 @@ impl World {
             process.core.handle(Input::Call(call));
             return Ok(());
         }
-        let refused = process.shared_reads.receive(call, as_duration(self.now()));
+        let is_late = call.client.id.is_multiple_of(16);
+        let refused = process.shared_reads.receive(call, is_late, as_duration(self.now()));
         self.wake_shared_reads(process, None);
         self.carry_out(process, refused)
     }

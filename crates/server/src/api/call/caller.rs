@@ -84,6 +84,11 @@ impl Caller {
         if let Self::Stream(stream) = self { Some(stream.began) } else { None }
     }
 
+    /// Whether the call has probably waited in its socket.
+    pub(in crate::api) fn is_late(&self) -> bool {
+        matches!(self, Self::Stream(stream) if stream.responder.requester.is_behind())
+    }
+
     /// When the call arrived, if it is a client's write.
     pub fn write_began_at(&self) -> Option<Instant> {
         let Self::Stream(stream) = self else { return None };

@@ -38,6 +38,8 @@ struct Connection {
     /// How many logins it has tried. The one that is under way holds the lock.
     logins: tokio::sync::Mutex<u64>,
     has_begun_backup: AtomicBool,
+    /// Whether its socket has long had more requests than its turns could take.
+    is_behind: AtomicBool,
     /// The principal of its last login, and about when that was last used.
     own_login: Mutex<Option<(Principal, u64)>>,
 }
@@ -50,6 +52,7 @@ impl Requester {
             from,
             logins: tokio::sync::Mutex::default(),
             has_begun_backup: false.into(),
+            is_behind: false.into(),
             own_login: Mutex::default(),
         };
         Self(Arc::new((principal, Arc::new(connection))))
@@ -66,6 +69,10 @@ impl Requester {
 
     pub fn connection(&self) -> u64 {
         self.0.1.number
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.0.1.is_behind.load(Relaxed)
     }
 
     pub fn address(&self) -> Option<IpAddr> {
@@ -152,6 +159,10 @@ impl Credentials {
         on_new_token: impl Fn(&Principal) + Send + Sync + 'static,
     ) -> Self {
         Self { without_token, last: Mutex::default(), on_new_token: Box::new(on_new_token) }
+    }
+
+    pub fn set_behind(&self, is_behind: bool) {
+        self.without_token.0.1.is_behind.store(is_behind, Relaxed);
     }
 
     /// Who has called the method at `path` with this metadata.

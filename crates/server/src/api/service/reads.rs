@@ -60,7 +60,8 @@ impl Reads {
     pub fn receive(&self, call: NewCall<Caller>) {
         let thread = &self.of_threads[self.placement.thread_of(call.connection).unwrap_or(0)];
         let now = call.client.began_at().unwrap_or_else(Instant::now);
-        let refused = thread.reads.lock().receive(call, now - thread.started);
+        let is_late = call.client.is_late();
+        let refused = thread.reads.lock().receive(call, is_late, now - thread.started);
         match refused {
             Some(refused) => thread.carry_out(refused, now),
             None => thread.arrived.notify_one(),
