@@ -1,8 +1,8 @@
 //! A pool of threads for reads of the state, which may have to wait for the disk.
 //!
 //! While reads hit the cache, one thread does them all, because waking another costs more than a
-//! read. More threads are woken or started only when a read is slow or jobs have had to wait, so
-//! that reads from the disk run in parallel.
+//! read. A job that has slept wakes more threads, so that reads from the disk run in parallel. Jobs that only
+//! compute get a quarter of the cores at most: more threads would take turns with those that a write needs.
 //!
 //! A thread that has long been idle ends. A pool that has no thread, and is refused one, has its jobs done by the [`Standby`].
 
@@ -17,12 +17,16 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidemark_core::watchdog::Watchdog;
 use tidemark_replica::Stall;
-use tidemark_task::{BackgroundTask, messages};
+use tidemark_task::{BackgroundTask, Sleeps, messages};
 
 use crate::polling;
 
-/// A job that took longer than this went to the disk, and the next ones probably will.
-pub(super) const SLOW: Duration = Duration::from_micros(100);
+/// A job that takes longer than this may have gone to the disk, and one that waits for longer is worth another thread.
+const SLOW: Duration = Duration::from_micros(100);
+/// If no job has been taken for this long, the threads are held up, whatever their last jobs did.
+const HELD_UP: Duration = Duration::from_millis(2);
+/// After a job has slept, others are expected to for this long.
+const SLEEPS_MEMORY: Duration = Duration::from_millis(20);
 /// A thread ends after it has had no job for this long.
 const IDLE_MAX: Duration = Duration::from_secs(5);
 /// More waiting jobs than this are a backlog, for which a second thread is woken.
@@ -131,6 +135,8 @@ struct Shared<W: Work> {
     name: &'static str,
     work: W,
     threads_max: usize,
+    /// So many threads work at once on jobs that do not sleep.
+    computing_max: usize,
     watchdog: Watchdog,
     job_ticks_max: u64,
     standby: Standby,
@@ -149,7 +155,15 @@ struct State<J> {
     has_standby: bool,
     /// When a job was last taken, or a thread woken to take one.
     last_activity: Instant,
+    /// Until when jobs are expected to sleep.
+    sleeps_until: Instant,
     closed: bool,
+}
+
+impl<J> State<J> {
+    fn working(&self) -> usize {
+        self.threads - self.idle.len()
+    }
 }
 
 impl<W: Work> Pool<W> {
@@ -168,12 +182,14 @@ impl<W: Work> Pool<W> {
             threads: 0,
             has_standby: false,
             last_activity: Instant::now(),
+            sleeps_until: Instant::now(),
             closed: false,
         };
         let shared = Arc::new(Shared {
             name,
             work,
             threads_max,
+            computing_max: (thread::available_parallelism().map_or(1, usize::from) / 4).max(2),
             watchdog: watchdog.clone(),
             job_ticks_max,
             standby: standby.clone(),
@@ -206,8 +222,9 @@ impl<W: Work> Pool<W> {
         }
         let mut state = self.shared.state.lock();
         state.jobs.extend(self.unsubmitted.drain(..).map(|job| (now, job)));
-        let is_being_served = state.idle.len() < state.threads
-            && state.last_activity + SLOW > now
+        let has_room = state.working() < self.shared.computing_max || now < state.sleeps_until;
+        let is_being_served = state.working() > 0
+            && state.last_activity + if has_room { SLOW } else { HELD_UP } > now
             && !self.shared.has_poller.load(Relaxed);
         drop(state);
         if !is_being_served {
@@ -249,6 +266,21 @@ impl<W: Work> Shared<W> {
             let take = Box::new(move || shared.serve_one());
             self.standby.ask(Turn { is_unbounded: self.work.is_unbounded(), take });
         }
+    }
+
+    /// A job that `has_slept` wakes two more threads, so their number grows quickly.
+    fn follow_slow_job(self: &Arc<Self>, has_slept: bool, now: Instant) {
+        let mut state = self.state.lock();
+        let wanted = if has_slept {
+            state.sleeps_until = now + SLEEPS_MEMORY;
+            2
+        } else {
+            // This thread takes the first job itself.
+            let has_backlog = state.jobs.get(1).is_some_and(|(since, _)| *since + SLOW < now);
+            usize::from(has_backlog && state.working() < self.computing_max)
+        };
+        drop(state);
+        (0..wanted).for_each(|_| self.wake_one());
     }
 
     /// The standby's turn at this pool.
@@ -322,7 +354,7 @@ impl<W: Work> Shared<W> {
             }
             // A thread that has woken by itself is still listed.
             state.idle.retain(|idle| idle.id() != me.id());
-            let has_backlog = state.jobs.len() > BATCH_MAX && state.threads - state.idle.len() < 2;
+            let has_backlog = state.jobs.len() > BATCH_MAX && state.working() < 2;
             state.last_activity = now;
             may_poll = W::POLLS;
             drop(state);
@@ -332,7 +364,7 @@ impl<W: Work> Shared<W> {
             }
 
             let is_batch_due = job.is_none_or(|(since, job)| {
-                let progress = |rows| lane.note_progress(rows);
+                let (progress, sleeps) = (|rows| lane.note_progress(rows), Sleeps::so_far());
                 if let Some(output) = lane.watch(|| self.work.run(job, &progress)) {
                     outputs.push(output);
                     oldest.get_or_insert(since);
@@ -341,9 +373,7 @@ impl<W: Work> Shared<W> {
                 now = Instant::now();
                 let slow = now - began > SLOW;
                 if slow {
-                    // Each slow job wakes two more threads, so their number grows quickly.
-                    self.wake_one();
-                    self.wake_one();
+                    self.follow_slow_job(sleeps.may_have_grown(), now);
                 }
                 slow || outputs.len() >= W::OUTPUTS_MAX || W::are_large(&outputs)
             });
@@ -416,6 +446,37 @@ mod tests {
         scans.push(Box::new(move |_| _ = report.send(())));
         scans.submit(Instant::now());
         reported.recv_timeout(crate::fixture::PATIENCE).unwrap();
+    }
+
+    /// Runs 400 jobs of one round, and returns how many threads that has started, and how many may compute.
+    fn threads_for(job: fn()) -> (usize, usize) {
+        let helpers = (&Watchdog::default(), &Standby::start().unwrap());
+        let mut pool = Pool::new("jobs", 1000, Calls { is_unbounded: false }, helpers, u64::MAX);
+        let ended = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+        for ended in std::iter::repeat_n(ended.clone(), 400) {
+            pool.push(Box::new(move |_| {
+                job();
+                ended.fetch_add(1, Relaxed);
+            }));
+        }
+        pool.submit(Instant::now());
+        while ended.load(Relaxed) < 400 {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let threads = pool.shared.state.lock().threads;
+        (threads, pool.shared.computing_max)
+    }
+
+    #[test]
+    fn only_jobs_that_sleep_get_many_threads() {
+        let (sleeping, max) = threads_for(|| thread::sleep(Duration::from_millis(50)));
+        assert!(sleeping > max, "{sleeping}");
+        let compute = || {
+            let ends = Instant::now() + 3 * SLOW;
+            while Instant::now() < ends {}
+        };
+        // Several threads may find room for one more at once, and a page fault may sleep.
+        assert!((0..20).map(|_| threads_for(compute)).any(|(threads, max)| threads < 2 * max));
     }
 
     /// None of the pools may have a thread.
