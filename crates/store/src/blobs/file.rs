@@ -1,5 +1,6 @@
 //! Reads blobs from one blob file. Nothing about a single blob is kept in memory.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::{Range, RangeInclusive};
@@ -241,18 +242,31 @@ impl BlobFile {
         &self,
         file: &dyn File,
         id: ValueId,
-        window: &mut Vec<Slot>,
+        window: &mut Vec<u8>,
     ) -> Result<Option<Slot>, StoreError> {
-        let search = |window: &[Slot]| {
-            let inner = window.get(1..window.len().max(1) - 1).unwrap_or_default();
-            let at = inner.binary_search_by_key(&id, |slot| slot.id)?;
-            let [before, slot, after] = [at, at + 1, at + 2].map(|at| window[at]);
-            Ok::<_, usize>(slot.lies_between(before, after).then_some(slot))
+        let (count, slot_bytes) = (self.record.slot_count(), self.record.slot_bytes);
+        let slot_at =
+            |window: &[u8], at: usize| Slot::decode(&window[at * slot_bytes..][..slot_bytes]);
+        // It decodes only the slots that it looks at.
+        let search = |window: &[u8]| {
+            let (mut low, mut high) = (0, (window.len() / slot_bytes).saturating_sub(2));
+            while low < high {
+                let at = low.midpoint(high);
+                let slot = slot_at(window, at + 1);
+                match slot.id.cmp(&id) {
+                    Ordering::Less => low = at + 1,
+                    Ordering::Greater => high = at,
+                    Ordering::Equal => {
+                        let [before, after] = [at, at + 2].map(|at| slot_at(window, at));
+                        return Ok(slot.lies_between(before, after).then_some(slot));
+                    }
+                }
+            }
+            Err(low)
         };
         if let Ok(slot) = search(window) {
             return Ok(slot);
         }
-        let (count, slot_bytes) = (self.record.slot_count(), self.record.slot_bytes);
         // Each bound is a place in the file, with about the index of the slot there.
         let mut low = (0, self.record.first.0 as f64);
         let mut high = (count, self.record.last.0 as f64);
@@ -265,15 +279,13 @@ impl BlobFile {
             let pages = whole_pages(start..start + WINDOW_SLOTS, slot_bytes as u64);
             let (start, end) = (pages.start.max(low.0), pages.end.min(high.0));
             let len = (end - start) as usize;
-            let mut bytes = vec![0; (len + 2) * slot_bytes];
+            *window = vec![0; (len + 2) * slot_bytes];
             let (from, to) = (usize::from(start == 0), len + 1 + usize::from(end < count));
-            let stored = &mut bytes[from * slot_bytes..to * slot_bytes];
+            let stored = &mut window[from * slot_bytes..to * slot_bytes];
             let offset = start.saturating_sub(1) * slot_bytes as u64;
             read_exact(file, offset, stored).at(&self.slots_path)?;
-            window.clear();
-            window.extend(bytes.chunks_exact(slot_bytes).map(Slot::decode));
 
-            let near = |at: usize| window[at + 1].id.index.0 as f64;
+            let near = |at: usize| slot_at(window, at + 1).id.index.0 as f64;
             match search(window) {
                 Ok(slot) => return Ok(slot),
                 Err(0) => high = (start, near(0)),
