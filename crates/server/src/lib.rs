@@ -26,7 +26,7 @@
 //! | Name | How many | What it does |
 //! |---|---|---|
 //! | `driver` | 1 | Runs the core, reads the peers' sockets, and writes to them after a small round. On a lightly loaded follower it serves the clients' connections too. |
-//! | `clients-0` to `clients-3` | One for two cores, from 1 to 4 | Serve the clients' connections of a leader or a busy follower. They sleep otherwise. All but the first start when they are first needed. |
+//! | `clients-0` to `clients-7` | One for two cores, from 1 to 8 | Serve the clients' connections of a leader or a busy follower. They sleep otherwise. All but the first start when they are first needed. |
 //! | `receiver` | 0 or 1 | Reads, checks and decodes the members' messages in the driver's place, while the node leads 80,000 writes a second or more and has six cores. |
 //! | `sender` | 1 | Dials the peers, and writes to them after a large round, when a socket has room again, or while `receiver` is in use. |
 //! | `prefetch` | up to 68 | Read the rows on which a write depends, on the leader. One or two read from memory, and the others wait for the disk. |

@@ -36,7 +36,10 @@ use crate::observe::shared_status::SharedStatus;
 use crate::polling;
 use crate::runtime_thread::RuntimeThread;
 
-pub(in crate::api) const THREADS_MAX: usize = 4;
+pub(in crate::api) const THREADS_MAX: usize = 8;
+/// Each further thread makes every call dearer, so a node has more than these only if they are nearly saturated.
+const EAGER_THREADS_MAX: usize = 4;
+const SATURATED_SHARE: f64 = 0.75;
 /// This is less than half of what a thread can serve, so that a saturated one always exceeds it.
 const CALLS_PER_SECOND_PER_THREAD: f64 = 16_000.0;
 /// A call beyond those counts for this much. Each further thread makes the batches smaller, and is one more for
@@ -110,12 +113,15 @@ struct Demand {
     shared: Arc<Shared>,
     calls: usize,
     peak: RecentPeak,
+    /// The time that connections have taken, in cores.
+    busy: RecentPeak,
     rush_ends: Instant,
 }
 
 impl Demand {
     fn new(now: Instant) -> Self {
-        Self { shared: Shared::new(now), calls: 0, peak: RecentPeak::default(), rush_ends: now }
+        let (peak, busy) = Default::default();
+        Self { shared: Shared::new(now), calls: 0, peak, busy, rush_ends: now }
     }
 
     /// How many client threads should be in use.
@@ -131,10 +137,13 @@ impl Demand {
             }
             let first = calls.min(CALLS_PER_SECOND_PER_THREAD * elapsed.as_secs_f64());
             self.peak.add(as_calls.max(first + FURTHER_CALL_WEIGHT * (calls - first)), elapsed);
+            self.busy.add(busy.as_secs_f64(), elapsed);
             *since = now;
         }
         let spare = (self.peak.per_second() / CALLS_PER_SECOND_PER_THREAD) as usize;
-        let spare = spare.max((now < self.rush_ends).into());
+        let saturated = (self.busy.per_second() / SATURATED_SHARE) as usize;
+        let spare =
+            spare.clamp((now < self.rush_ends).into(), EAGER_THREADS_MAX - 1).max(saturated);
         if spare == 0 && !is_leader { 0 } else { spare + 1 }
     }
 }
@@ -297,6 +306,18 @@ mod tests {
         assert_eq!([offer(10_000, false, 20), offer(10_000, true, 20)], [0, 1]);
         assert_eq!(offer(50_000, false, 1), 2);
         assert_eq!([offer(10_000, false, 20), offer(10_000, false, 20)], [2, 0]);
+    }
+
+    #[test]
+    fn only_threads_that_are_nearly_saturated_become_more_than_four() {
+        let threads = |calls, busy_millis: u64| {
+            let start = Instant::now();
+            let mut demand = Demand::new(start);
+            demand.calls = calls;
+            demand.shared.busy_nanos.store(busy_millis * 1_000_000, Relaxed);
+            demand.threads(true, start + Duration::from_secs(1))
+        };
+        assert_eq!([threads(500_000, 0), threads(0, 2800), threads(0, 3900)], [4, 4, 6]);
     }
 
     #[test]
