@@ -208,6 +208,9 @@ the next number.
 | 461 | [Filters by level, in a cache that grows to hold them](decisions/461-filters-and-their-memory.md) | RocksDB finds a key new in 13 µs, and 0.8% of such keys read the disk. |
 | 462 | [What is still slow at 2 TB](decisions/462-what-is-slow-at-two-terabytes.md) | A cold start refuses nothing, but the p99 is 2.5 to 4 times a small state's, and worse than before at half the peak. |
 | 500 | [A large state looks keys up without RocksDB](decisions/500-resident-tables.md) | RocksDB took 50 of the 80 µs that the leader spent on a write's rows. With filters and indexes in plain arrays, that part takes 17. |
+| 510 | [A return still proves every row](decisions/510-a-return-at-two-terabytes.md) | 120 million keys take 29 s. Three minutes for 2 TB are not met, and RocksDB's iterator is most of the rest. |
+| 511 | [The tail of a catch-up is not its rate](decisions/511-the-tail-of-a-catch-up.md) | Six designs gained nothing, with a third of the cores idle. The cause is still unknown. |
+| 512 | [A large base outruns the writes](decisions/512-a-base-that-ends.md) | It goes on after a failure, but not after a restart. |
 | 411 | [The archive: runs of entries under a chain of manifests](decisions/411-the-archives-design.md) | A design, not yet built. |
 | 411 | [The archive: runs of entries under a chain of manifests](decisions/411-the-archives-design.md) | The design. 480 corrects it. |
 | 480 | [The archive as built](decisions/480-the-archive-as-built.md) | A writer learns only by looking, members take over by patience, and deleting needs no clock. |
