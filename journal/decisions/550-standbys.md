@@ -59,7 +59,7 @@ A change of that table is never shown before the store has it. So a source that 
 
 ## What the tests cover
 
-A simulator of its own runs four real standbys and their feeds against a model of a cluster, with partitions, crashes, power cuts, trims, a rollback and a rehearsal in the members' place. It catches 13 mutants.
+A simulator of its own runs four real standbys and their feeds against a model of a cluster, with partitions, crashes, power cuts, trims, a rollback and a rehearsal in the members' place. It catches 14 mutants.
 The members there are a model, so only the tests on real processes show that a real member's tidemark and read index keep their side of the contract.
 
 ## What stands in the way

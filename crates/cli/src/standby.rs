@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tidemark_kv::ChangeStandbys;
 use tidemark_kv::auth::{Admitted, Standbys};
+use tidemark_replica::ClusterVersion;
 use tidemark_server::api::own::CHANGE_STANDBYS;
 use tidemark_server::config::is_name;
 use tidemark_server::net::tls::key_hash_in;
@@ -85,9 +86,13 @@ fn change(endpoints: &Endpoints, request: &ChangeStandbys) -> Result<Standbys> {
         let mut nodes = (clients.iter().zip(&answers))
             .filter_map(|(client, status)| Some((client, status.as_ref().ok()?)));
         ensure_one_ledger(nodes.clone())?;
-        let (client, _) = nodes
+        let (client, status) = nodes
             .find(|(_, it)| it.ready)
             .context("no node at --endpoints is ready: see `tidemark status`")?;
+        ensure!(
+            status.cluster_version >= ClusterVersion::THIRD.0,
+            "this cluster has no standbys until `tidemark upgrade finish`"
+        );
         Ok(client.with_timeout(TIME_MAX).call(CHANGE_STANDBYS, request).await?)
     })
 }

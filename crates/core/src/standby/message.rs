@@ -40,6 +40,8 @@ pub struct Standing {
     pub route: Vec<String>,
     /// The member id of the leader, if it is in touch with one along that route, and is not about to stop.
     pub leader: Option<u64>,
+    /// Whether it is ready for clients. One that is far behind is not, although it may be sending all the time.
+    pub is_ready: bool,
     /// Whether it leads.
     pub is_leader: bool,
     /// The entry just before its log.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_log::Index;
+use tidemark_mutant::mutant;
 
 use super::message::{Signal, Standing};
 use super::{LinkId, Output};
@@ -188,7 +189,8 @@ impl Sources {
         if let Some((current, ours)) = self.current.zip(self.standing()) {
             let is_earlier =
                 (theirs.is_leader, source) < (ours.is_leader, self.links[&current].source);
-            let is_better = self.is_failing(now) || (theirs.leader.is_some() && is_earlier);
+            let is_sound = theirs.leader.is_some() && theirs.is_ready;
+            let is_better = self.is_failing(now) || (is_sound && (is_earlier || self.is_lagging()));
             let reason = Choice::Pass(OUTRANKED);
             return if is_better && !lacks_entries { Choice::Take } else { reason };
         }
@@ -226,6 +228,11 @@ impl Sources {
         source.failure = (why != OUTRANKED).then(|| why.to_owned());
     }
 
+    fn is_lagging(&self) -> bool {
+        mutant!(StayWithLaggingSource => return false);
+        self.standing().is_some_and(|it| !it.is_ready)
+    }
+
     fn is_failing(&self, now: Duration) -> bool {
         self.standing().is_none_or(|it| it.leader.is_none())
             || now > self.satisfied_at + STARVING_MAX
@@ -238,7 +245,7 @@ impl Sources {
             let greeted = self.links.iter().filter(|(_, link)| link.standing.is_some());
             outputs.extend(greeted.map(|(id, _)| Output::Send(*id, Signal::Room(0).into())));
         }
-        let is_urgent = self.is_failing(now);
+        let is_urgent = self.is_failing(now) || self.is_lagging();
         if self.trial.is_some() || (!is_urgent && now < self.trial_at) {
             return;
         }

@@ -27,6 +27,8 @@ macro_rules! standby {
             DateStateByAnswer,
             /// A state counts as recent once its source has named an index, whether or not it has reached that.
             FreshBeforeApplied,
+            /// A standby stays with a source that falls ever further behind, as long as that sends anything.
+            StayWithLaggingSource,
             /// A write is sent again after its link was lost.
             ResendToNextSource,
         } }

@@ -109,6 +109,7 @@ impl Source {
             mode: membership.cluster.map(|it| it.mode).unwrap_or_default(),
             route,
             leader: self.is_live().then(|| status.leader.unwrap_or_default()),
+            is_ready: status.ready,
             is_leader: status.role == Role::Leader,
             base: offer.base(),
             through: offer.through(),

@@ -2,9 +2,13 @@
 
 mod history;
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use etcd_client::{GetOptions, WatchOptions};
+use tidemark_cluster::network::{Network, NetworkSettings};
 use tidemark_core::status::{Role, Status};
 
 use self::history::History;
@@ -99,6 +103,65 @@ async fn the_histories_of_a_strict_clusters_standbys_hold_through_kills_and_paus
 #[tokio::test]
 async fn the_histories_of_a_relaxed_clusters_standbys_hold_through_kills_and_pauses() {
     histories_hold_through_faults("relaxed").await;
+}
+
+#[tokio::test]
+async fn the_histories_of_a_distant_region_hold_while_it_is_cut_off() {
+    let cluster = Cluster::start(1, "").await;
+    let (member, mut network) = (&cluster.nodes[0], Network::new(2, &NetworkSettings::default()));
+    let any_port = "127.0.0.1:0".parse().unwrap();
+    let far = network.add_proxy(any_port, 0, 1, member.peer.parse().unwrap()).unwrap();
+    let set_delay = |from, millis| {
+        network.change_link(from, 1 - from, |link| link.delay = Duration::from_millis(millis));
+    };
+    (0..2).for_each(|from| set_delay(from, 30));
+    let first = start(&cluster, 1, &far.to_string(), "--max-staleness 1s");
+    let second = start(&cluster, 2, &first.peer, "--max-staleness 1s");
+    let history = History::record([member, &first, &second].into_iter());
+    for from in 0..2 {
+        history.await_service_at(&[0, 1, 2]).await;
+        set_delay(from, 3_600_000);
+        second.await_status("the end of its readiness", |it| !it.ready).await;
+        history.await_service_at(&[0]).await;
+        set_delay(from, 30);
+    }
+    history.await_service_at(&[0, 1, 2]).await;
+    history.check(member).await;
+}
+
+/// Overwrites the middle of each file under `dir` that has this extension. Returns their number.
+fn spoil(dir: &Path, extension: &str) -> usize {
+    let spoil_one = |path: PathBuf| {
+        if path.is_dir() {
+            return spoil(&path, extension);
+        }
+        let is_chosen = path.extension().is_some_and(|it| it == extension);
+        if is_chosen {
+            let file = File::options().write(true).open(&path).unwrap();
+            file.write_all_at(&[0x55; 64], file.metadata().unwrap().len() / 2).unwrap();
+        }
+        usize::from(is_chosen)
+    };
+    fs::read_dir(dir).unwrap().map(|it| spoil_one(it.unwrap().path())).sum()
+}
+
+#[tokio::test]
+async fn a_standby_heals_from_its_source_whatever_its_disk_has_lost() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(50, 20_000).await;
+    let mut standby = start(&cluster, 1, &peers(&cluster.nodes), "");
+    for fault in ["values", "sst", "seg", "log", "state"] {
+        cluster.write(5, 20_000).await;
+        assert_has_all(&standby, &cluster).await;
+        standby.stop().await;
+        match fault {
+            "log" | "state" => fs::remove_dir_all(standby.data_dir.join(fault)).unwrap(),
+            extension => assert!(spoil(&standby.data_dir, extension) > 0, "{extension}"),
+        }
+        fs::remove_dir_all(standby.runtime_dir()).unwrap();
+        standby.start();
+    }
+    assert_has_all(&standby, &cluster).await;
 }
 
 #[tokio::test]

@@ -51,6 +51,7 @@ pub struct Host {
     pub sources: Vec<usize>,
     pub core: Option<Standby<Caller>>,
     pub log: Log,
+    pub has_slow_disk: bool,
     durable_log: Log,
     pub ops: VecDeque<Op>,
     tickets: u64,

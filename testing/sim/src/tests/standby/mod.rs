@@ -12,6 +12,8 @@ use tidemark_mutant::{Mutant, activate};
 
 use self::world::{Checked, MEMBERS, NODES, STANDBYS, STEP_MILLIS, World};
 
+/// A mutant must fail one of the runs that pass without it.
+const SEEDS: u64 = 60;
 const FAULTY_MILLIS: u64 = 30_000;
 /// A source that has failed a standby is avoided for 30 s.
 const HEALING_MILLIS: u64 = 90_000;
@@ -97,6 +99,22 @@ fn heal(world: &mut World) -> Checked {
     }
 }
 
+/// The standby that feeds the others gets a disk that cannot keep up. They must leave it.
+fn slow_the_feeder(world: &mut World) -> Checked {
+    let feeder = world.links.values().find(|it| it.is_followed && it.source >= STANDBYS);
+    let feeder = feeder.expect("they have healed").standby;
+    world.hosts[feeder].has_slow_disk = true;
+    run_for(world, (20_000, 2), |_| {})?;
+    for (number, host) in world.hosts.iter().enumerate() {
+        let status = host.core.as_ref().unwrap().status();
+        if status.ready == (number == feeder) {
+            return Err(format!("standby {feeder} has a slow disk: {status:?}"));
+        }
+    }
+    world.hosts[feeder].has_slow_disk = false;
+    Ok(())
+}
+
 fn assert_all_halt(world: &mut World, words: &str) -> Checked {
     run_for(world, (20_000, 3), |_| {})?;
     for host in &world.hosts {
@@ -119,6 +137,10 @@ fn run(seed: u64, mutant: Option<Mutant>) -> Result<World, String> {
     }
     run_for(&mut world, (FAULTY_MILLIS, 4), inject_fault)?;
     heal(&mut world)?;
+    if seed.is_multiple_of(5) {
+        slow_the_feeder(&mut world)?;
+        heal(&mut world)?;
+    }
     if seed % 4 < 2 {
         // The cluster is quiet just as it reaches the standbys' revision again.
         let last = world.cluster.last();
@@ -141,12 +163,12 @@ fn run(seed: u64, mutant: Option<Mutant>) -> Result<World, String> {
 }
 
 pub fn random_runs_notice(mutant: Mutant) -> bool {
-    (0..300).any(|seed| run(seed, Some(mutant)).is_err())
+    (0..SEEDS).any(|seed| run(seed, Some(mutant)).is_err())
 }
 
 #[test]
 fn standbys_give_no_wrong_answer_and_come_to_share_one_feed() {
-    let seeds = std::env::var("STANDBY_SEEDS").map_or(60, |it| it.parse().unwrap());
+    let seeds = std::env::var("STANDBY_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
     let (mut reached, mut failures) = (std::collections::BTreeSet::new(), Vec::new());
     for seed in 0..seeds {
         match run(seed, None) {

@@ -188,11 +188,13 @@ impl World {
                 host.core.as_ref().and_then(|it| Some((it, it.watch_limit().ok()?)))?;
             let status = core.status();
             standing.route = status.standby.unwrap().route;
+            standing.is_ready = status.ready;
             standing.leader = status.leader.filter(|_| core.has_caught_up());
             Offer::new(host.log.base, limit.position().index, Index(status.tidemark_index), mode)
         } else {
             let member = Some(self.members[node - STANDBYS]).filter(|it| !it.is_down)?;
-            (standing.leader, standing.is_leader) = (Some(1), node == STANDBYS);
+            (standing.leader, standing.is_ready) = (Some(1), true);
+            standing.is_leader = node == STANDBYS;
             let (committed, tidemark) = (member.committed as u64, cluster.tidemark as u64);
             if member.is_rehearsal {
                 let base = Position { index: Index(1 << 40), ..Position::default() };
@@ -347,7 +349,8 @@ impl World {
             let retain_bytes = [20, 2000][number % 2];
             host.tell(Input::Tick(Disk { retain_bytes, ..Disk::default() }));
         }
-        if rng.bool() {
+        let writes = if host.has_slow_disk { self.now.is_multiple_of(750) } else { rng.bool() };
+        if writes {
             host.write_log(rng.u8(..8) == 0);
         }
         if rng.bool() {
