@@ -346,3 +346,4 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on collection and restores](runs/attack-on-collection-and-restores.md) | No lost write or wrong answer. A restore outgrew `--memory-limit` and hid the cause of a fault, which is fixed. |
 | [An attack on the archive](runs/attack-on-the-archive.md) | Restores were exact through every fault. One wrong clock could prune the past or move `--until`, and an emptied archive raised no alarm. All are fixed. |
 | [Where the time goes](runs/where-the-time-goes.md) | Each stage of a write and each node's threads, beside the limit, at 2 TB and at high rates. |
+| [Five machines at 2 TB](runs/five-machines-at-two-terabytes.md) | The main job at full size, with a machine for each node. |
