@@ -110,7 +110,7 @@ pub(crate) fn scan_cache(config: &StoreConfig) -> Cache {
 
 /// Suits the `options` to a database in `path` whose rows are each read once, and which has a [`scan_cache`].
 pub(crate) fn tune_for_scans(options: &mut Options, path: &Path) {
-    // No block of rows stays in memory, and hashing each record twice takes a quarter of a scan.
+    // No block of rows stays in memory, so its records need no hashes of their own.
     options.set_block_protection_bytes_per_key(0);
     // The tables of 2 TB would push everything else out of the page cache.
     let probe = RealDisk.open(&path.join("CURRENT"), OpenMode::ReadDirect);
