@@ -1,5 +1,5 @@
 //! Small models of Tidemark's safety rules: of damaged [`disks`], of their [`copies`], of what [`machines`] record, of
-//! [`meetings`], of [`recovery`], of [`restores`], of [`skips`] in a log, of [`upgrades`], and of relaxed [`witnesses`].
+//! [`meetings`], of [`promotions`], of [`recovery`], of [`restores`], of [`skips`] in a log, of [`upgrades`], and of relaxed [`witnesses`].
 //!
 //! The simulator runs the real code on random histories. A model does the opposite: it states the
 //! rules again in a few hundred lines, and Stateright visits every state that a small cluster can
@@ -19,6 +19,7 @@ pub mod copies;
 pub mod disks;
 pub mod machines;
 pub mod meetings;
+pub mod promotions;
 pub mod recovery;
 pub mod restores;
 mod search;

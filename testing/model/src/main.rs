@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use tidemark_model::{
-    Search, copies, disks, machines, meetings, recovery, restores, skips, upgrades, witnesses,
+    Search, copies, disks, machines, meetings, promotions, recovery, restores, skips, upgrades, witnesses,
 };
 
 fn main() -> ExitCode {
@@ -29,6 +29,9 @@ fn main() -> ExitCode {
     }
     for scenario in [upgrades::Scenario::QUICK, upgrades::Scenario::LONG] {
         run.expect_safe(&format!("upgrades: {scenario:?}"), || upgrades::search(scenario, None));
+    }
+    for scenario in promotions::Scenario::QUICK.into_iter().chain([promotions::Scenario::LONG]) {
+        run.expect_safe(&format!("promotions: {scenario:?}"), || promotions::search(scenario, None));
     }
     run.expect_safe("witnesses", || witnesses::search(None));
     if run.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }
