@@ -232,6 +232,7 @@ the next number.
 | 580 | [The last three rows](decisions/580-the-last-three-rows.md) | Members tell each other how far they have met. A relaxed leader reports its unshared proposals. A seed counts from 1970 only when told. |
 | 550 | [A standby believes nothing until its source's log has met its own](decisions/550-standbys.md) | No driver knows of standbys, and staleness is the age of a question. |
 | 551 | [What standbys cost](decisions/551-what-standbys-cost.md) | One feed for 100, which idle at 0.003 cores each. A relaxed cluster's reads wait 90 ms there. |
+| 560 | [A promotion: a last entry that names its successor, and pledges](decisions/560-promotion.md) | A planned successor goes on with the same log, and a forced one is a seed on every voter. |
 | 390 | [Under the adapters, a member sits out a lease](decisions/390-the-adapters-sit-out-a-lease.md) | One rule replaces announced moves, probation and the questions to learners. |
 | 391 | [An accepted loss waits for the old members](decisions/391-an-accepted-loss-waits-for-the-old-members.md) | Only the operator can say that one is dead. |
 | 392 | [The adapters compare histories](decisions/392-the-adapters-compare-histories.md) | The last holder of an entry stops, and keeps it. |

@@ -4,7 +4,12 @@
 SEED ?= 0
 FAULTS := target/release/tidemark-faults
 
-.PHONY: faults faults-peak faults-large faults-churn faults-soak fleet many-files upgrade-test
+.PHONY: drill faults faults-peak faults-large faults-churn faults-soak fleet many-files upgrade-test
+
+# Two regions of five nodes and an archive, under load. A prefix is deleted and brought back, the region moves and moves
+# back, and then it is lost. DRILL takes more flags, such as `--rate 40000 --tier relaxed`.
+drill: build
+	$(FAULTS) drill --seed $(SEED) $(DRILL)
 
 # Every scenario in both modes, four times each.
 faults: build

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use tidemark_core::archive::Standing;
+use tidemark_core::archive::{Claim, Standing};
 use tidemark_log::{Entry, Index};
 use tidemark_store::Donors;
 
@@ -16,6 +16,11 @@ use crate::error::ArchiveError;
 pub trait Ledger: Donors + Send {
     /// What it knows of itself now, unless it does not serve.
     fn standing(&self) -> Option<Standing>;
+
+    /// Its cluster's claim to an earlier cluster's archive. A backup makes none.
+    fn claim(&self) -> Option<Claim> {
+        None
+    }
 
     /// The first of these committed entries, and as many more as fit into `bytes_max`. There is none if the log has dropped the first.
     fn entries(

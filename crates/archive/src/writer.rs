@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidemark_core::archive::{
-    Action, Archiver, Event, Job, Manifest, Now, ObjectId, Purpose, Settings, Span, describe_run,
-    encode_run,
+    Action, Archiver, Claim, Event, Job, Manifest, Now, ObjectId, Purpose, Settings, Span,
+    describe_run, encode_run,
 };
 use tidemark_kv::link;
 use tidemark_log::Index;
@@ -29,6 +29,8 @@ use crate::{format, sweep};
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A month's runs then need five levels of pages, and a manifest has about 12 KB.
 const PAGE_SPANS: usize = 64;
+/// A claim loses only against a live writer, or while listings are late.
+const CLAIM_TRIES_MAX: usize = 50;
 /// A writer's threads for TLS.
 const THREADS: usize = 2;
 
@@ -79,6 +81,31 @@ impl Writer {
         Some(self.archive.stored(id).ok()?.listing().source)
     }
 
+    /// The claim of the cluster that has the archive, if a promotion has made that and the archive can be read.
+    pub fn claim_of_owner(&self) -> Option<Claim> {
+        self.archive.newest(None).ok()??.claim
+    }
+
+    /// Gives the archive to a cluster that a promotion is about to make. Returns the newest manifest, which is
+    /// another cluster's if the claim has no right to it.
+    pub fn claim(&self, claim: &Claim) -> Result<Manifest, ArchiveError> {
+        let mut created = None;
+        for _ in 0..CLAIM_TRIES_MAX {
+            let newest = self.archive.newest(created)?.unwrap_or_default();
+            let next =
+                newest.claimed_by(claim, unix_millis()).filter(|_| !newest.is_of(claim.cluster_id));
+            let Some(next) = next else { return Ok(newest) };
+            self.archive.bucket.check_creates()?;
+            let stored = format::seal_manifest(&next, &self.archive.seal);
+            created = self
+                .archive
+                .bucket
+                .create(&format::manifest_name(next.number), stored)?
+                .then_some(next);
+        }
+        Err(ArchiveError::Refused("another cluster keeps writing to it".to_owned()))
+    }
+
     /// Archives `ledger` until `outcome` has one. That is asked after each event, and every 25 ms.
     ///
     /// It does not wait for the requests that are then under way, since they may hang. They can do no harm.
@@ -106,6 +133,7 @@ impl Writer {
         let now = || Now { elapsed: began.elapsed().as_millis() as u64, unix: unix_millis() };
         loop {
             if let Some(standing) = jobs.ledger.standing() {
+                archiver.set_claim(jobs.ledger.claim());
                 archiver.poll(now(), standing).into_iter().for_each(|action| jobs.start(action));
             }
             if let Some(outcome) = outcome(&archiver, now()) {

@@ -18,6 +18,7 @@ mod inspect;
 mod machine;
 mod private;
 mod progress;
+mod promote;
 mod recover;
 mod release_spans;
 mod restore;
@@ -66,6 +67,8 @@ enum Command {
     /// Admit, remove or list the standbys of a cluster that has TLS or users
     #[command(subcommand)]
     Standby(standby::Command),
+    /// Make standbys the voters of a new cluster, to move a region or after its loss
+    Promote(promote::Args),
     /// Finish a rolling upgrade
     Upgrade(upgrade::Args),
     /// Check every byte of a stopped node, or of a backup
@@ -118,6 +121,7 @@ fn main() {
         Command::ReleaseSpans(args) => release_spans::run(&args),
         Command::Vouch(args) => vouch::run(&args),
         Command::Standby(command) => standby::run(&command),
+        Command::Promote(args) => promote::run(&args),
         Command::Upgrade(args) => upgrade::run(&args),
         Command::Verify(args) => verify::run(&args),
         Command::Backup(args) => backup::run(&args),

@@ -10,6 +10,7 @@ use tidemark_log::{Entry, Index, Notice, Position};
 use tidemark_replica::{Invitation, Name, RefusedCaller, Replica, SeededNode, Space, Stall};
 
 use crate::admission::NewCall;
+use crate::archive::Claim;
 use crate::call::{Answer, Origin};
 use crate::message::PeerMessage;
 use crate::pace::CpuTime;
@@ -33,6 +34,8 @@ pub enum Input<'a, C> {
     Refused(&'a Name, RefusedCaller),
     /// A member of a live cluster has called. The leader's host calls each vacant seat for this.
     Invited(&'a Name, Invitation),
+    /// The archive's claim, or a caller that has the cluster's secret, says that a promotion has made this cluster.
+    Promoted(Claim),
     /// Messages to this node will now be delivered.
     Connected(&'a Name),
     /// Messages to this node may have been lost, and later ones would be.

@@ -46,7 +46,7 @@
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
 //! | `message`, `ping_message`, `replies`, `codec` | Define what nodes send each other, and its bytes |
 //! | [`standby`] | What runs in the place of a core on a standby, from several of these parts |
-//! | [`archive`], [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
+//! | [`archive`], [`promotion`], [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
 mod admin;
 mod admission;
@@ -70,6 +70,7 @@ mod outbox;
 mod output;
 mod pace;
 mod ping_message;
+pub mod promotion;
 mod reads;
 mod replies;
 mod reply_memory;

@@ -35,7 +35,7 @@ use tidemark_server::NodeError;
 use tidemark_server::config::is_default_runtime_dir;
 use tidemark_server::formats::{self, Entries};
 use tidemark_server::seed::{
-    LogFiles, StandbyRecord, UNNAMED, identity_in, refuse_if_unfinished, refused,
+    LogFiles, StandbyRecord, UNNAMED, forget_standby, identity_in, refuse_if_unfinished, refused,
 };
 use tidemark_store::{KeySpan, ReadableState, Store, list_of_differences};
 
@@ -320,7 +320,7 @@ impl Preview {
         // The state is about to get entries that may never have committed, or to lose rows. So the disk
         // first leaves its cluster.
         let log = open_as_seed(found, identity.name, seed)?;
-        StandbyRecord::remove(&data_dir)?;
+        forget_standby(&data_dir)?;
         let moved = moved_to.map(|aside| Log::inspect(Arc::new(RealDisk), &aside)).transpose()?;
         let reader = moved.map_or_else(|| log.reader(), |moved| moved.reader).bulk();
 
@@ -492,7 +492,7 @@ pub fn rejoin(
     } else {
         found
     };
-    StandbyRecord::remove(data_dir)?;
+    forget_standby(data_dir)?;
     // A node takes a log without an identity for a new disk. It would take no log at all, beside one
     // that was set aside, for a disk that has lost its identity.
     Ok(found.overruling_vote().open(Meta::default())?.close()?)

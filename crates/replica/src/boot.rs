@@ -281,7 +281,7 @@ pub enum ResumeError {
 ///
 /// That vouches for nothing else. The node halts again if it finds a successor at its next start.
 pub fn resume(found: &Found, mut identity: Identity) -> Result<Meta, ResumeError> {
-    let is_replaced = |halt: &mut Halt| matches!(halt, Halt::Replaced(_));
+    let is_replaced = |halt: &mut Halt| matches!(halt, Halt::Replaced(_) | Halt::Succeeded { .. });
     let mode = identity.halt.take_if(is_replaced).and(identity.mode());
     let mode = mode.ok_or(ResumeError::NotReplaced)?;
     // Opening the log hides the signs of a copy, of a reboot and of damage from the next start.
@@ -345,8 +345,11 @@ fn recall_commit(identity: &mut Identity, found: &Found) {
     }
 }
 
+/// A planned successor's state names the old cluster, until it has applied a membership of the new one.
 fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
-    let theirs = state.decoded_membership();
+    let is_continued =
+        |it: &Membership| ours.continues().is_some_and(|id| it.cluster_id() == Some(id));
+    let theirs = state.decoded_membership().filter(|it| !is_continued(it));
     ours.cluster.is_some() && theirs.is_some_and(|it| !ours.shares_history_with(&it))
 }
 

@@ -27,6 +27,9 @@ pub(crate) fn waiting(
     if cx.is_rejoining() {
         return Some(Waiting::Rejoining);
     }
+    if let Some(successor) = cx.membership().successor() {
+        return Some(Waiting::HandedOver(successor.clone()));
+    }
     if !cx.has_cluster() {
         return Some(match why_no_cluster(cx, exchange, state) {
             Waiting::IncompleteSeed => Waiting::IncompleteSeed,

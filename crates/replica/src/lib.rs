@@ -53,7 +53,8 @@ pub use address::is_same_address;
 pub use agreement::read_index::ReadBounds;
 pub use agreement::term_check::{Electorate, Round, TermCheck, TermCheckStatus, is_worth_a_round};
 pub use boot::{AdoptError, Boot, BootError, ResumeError, Start, StateFound, adopt, boot, resume};
-pub use cluster::bootstrap::InitError;
+pub use cluster::bootstrap::{CLOCK_SKEW_MICROS_MAX, InitError};
+pub use cluster::promotion::{Handover, why_unfit};
 pub use cluster::seats::{Change, ChangeError};
 pub use cluster::status_exchange::{Invitation, RefusedCaller};
 pub use config::{Config, ELECTION_TICKS, WINDOW_DEFAULT};
@@ -70,7 +71,9 @@ pub use saved::hashes::Sample;
 pub use saved::host::Host;
 pub use saved::identity::{FormerIdentity, Halt, Identity, Rejoin};
 pub use saved::loss::{Loss, Losses};
-pub use saved::membership::{ClusterConfig, Lineage, Member, Membership, Role, Vacancy};
+pub use saved::membership::{
+    Candidate, ClusterConfig, Lineage, Member, Membership, Role, Succession, Successor, Vacancy,
+};
 pub use saved::progress::{CommitStatus, Progress};
 pub use saved::record::MachineRecord;
 pub use saved::secret::Secret;

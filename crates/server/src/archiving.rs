@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidemark_archive::{Ledger, Writer};
-use tidemark_core::archive::{Report, Standing};
+use tidemark_core::archive::{Claim, Report, Standing};
 use tidemark_core::status::Status;
 use tidemark_formats::ClusterVersion;
 use tidemark_log::{Entry, Error as LogError, Index, Reader};
@@ -23,6 +23,7 @@ use tokio::sync::watch;
 
 use crate::config::Config;
 use crate::error::NodeError;
+use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
 use crate::workers::space::free_bytes;
 
@@ -56,10 +57,12 @@ impl Archiving {
         writer.map_err(|why| NodeError::Refused(why.to_string()))
     }
 
+    /// `claims` is told of a promoted cluster that has claimed the archive.
     pub fn start(
         config: &Config,
         writer: Option<Writer>,
         sources: ArchiveSources,
+        claims: Mailbox<Claim>,
     ) -> Result<Self, NodeError> {
         // A base that a crash has interrupted may hold tables which the state has replaced since.
         let _ = std::fs::remove_dir_all(config.archive_work_dir());
@@ -70,9 +73,13 @@ impl Archiving {
         *shared.lock() = Some(Report::default());
         let run = move || {
             let (mut reported_at, mut warned_at) = (Instant::now(), None);
+            // The archiver looks only once the node serves, and a node that has been replaced should not get so far.
+            let tell = |claim: Claim| claims.post(claim);
+            writer.claim_of_owner().map(tell);
             writer.run(running.clone(), |archiver, now| {
                 if reported_at.elapsed() >= REPORT_INTERVAL {
                     reported_at = Instant::now();
+                    archiver.claim_of_owner().cloned().map(tell);
                     let mut report = archiver.report(now);
                     let alarm =
                         running.needs_upgrade().then(|| NEEDS_UPGRADE.to_owned()).or(report.alarm);
@@ -151,6 +158,10 @@ impl Ledger for Member {
             // Only a cluster that was created at version 12 has an epoch.
             began_empty: cluster.epoch != 0 && membership.seeded.is_none(),
         })
+    }
+
+    fn claim(&self) -> Option<Claim> {
+        Claim::of(&self.sources.status.membership())
     }
 
     fn entries(

@@ -380,6 +380,8 @@ impl Driver {
                 tracing::warn!("there is room again; reopening the log and the state");
                 return Break(Ok(Exit::Restart));
             }
+            Event::Promoted(claim) => self.core.handle(Input::Promoted(claim)),
+            Event::Restart => return Break(Ok(Exit::Restart)),
             Event::Stop => self.stop.is_due = true,
         }
         Continue(())
@@ -429,6 +431,13 @@ impl Driver {
             }
             PeerEvent::Refused(name, refused) => {
                 self.core.handle(Input::Refused(&name, refused));
+            }
+            // A restored copy has the secret too, and its own promotions are no concern of the original's.
+            PeerEvent::Announced(claim) => {
+                let ours = self.core.replica().identity().membership.cluster_id();
+                if ours.is_some_and(|it| claim.predecessors.contains(&it)) {
+                    self.core.handle(Input::Promoted(claim));
+                }
             }
             PeerEvent::Invited(name, it) => self.core.handle(Input::Invited(&name, it)),
             PeerEvent::Up(name) => self.core.handle(Input::Connected(&name)),

@@ -5,6 +5,7 @@
 //! the channel at most.
 
 use tidemark_core::NewCall;
+use tidemark_core::archive::Claim;
 use tidemark_log::{Index, Notice};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -34,6 +35,10 @@ pub(crate) enum Event {
     /// A snapshot of the state is waiting for the log to be durable.
     SyncWanted,
     Space(SpaceEvent),
+    /// A promotion has made this cluster, which may have replaced this node's.
+    Promoted(Claim),
+    /// The node must start again, as a standby.
+    Restart,
     /// The node is about to stop.
     StepDown {
         /// It is dropped once the leadership has been passed on.

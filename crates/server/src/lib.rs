@@ -15,6 +15,7 @@
 //! - [`workers`] does whatever may wait for the disk: applying, reading and scrubbing.
 //! - `archiving` uploads the log and the state to the archive.
 //! - `standby` runs a standby in the place of `node` and `driver`, and `feed` serves the standbys of any node.
+//! - `promotion` turns a standby into a member, and back.
 //! - [`observe`] produces the status and the metrics.
 //! - [`seed`] and [`formats`] check a directory before it is opened, here and in `tidemark-offline`.
 //!
@@ -91,6 +92,7 @@ mod open;
 pub mod peer;
 mod pending;
 mod polling;
+mod promotion;
 mod record_file;
 mod run;
 mod runtime_thread;

@@ -39,6 +39,9 @@ use crate::open::open;
 use crate::peer::catch_up::CatchUp;
 use crate::peer::{Handshake, Links, PeerListener, Receiver, RosterPublisher};
 use crate::polling::Polling;
+use crate::promotion::desk::Desk;
+use crate::promotion::herald;
+use crate::promotion::record::Record;
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
 use crate::workers::headroom::Headroom;
@@ -106,11 +109,13 @@ impl Node {
             scheduler: scheduler.clone(),
             logged_policy: LoggedPolicy::default(),
             users_mark: UsersMark::read(&config.data_dir)?,
+            promotion: start_heralds(config, (&handshake, &status), &inbox, background)?,
         };
         let (files, results) = ((&backend.log, &store), inbox.mailbox(Event::CatchUp));
         let catch_up = CatchUp::start(config, &handshake, files, &scheduler, results, background);
         replica.identity().doubt.ack_mark().inspect(|mark| catch_up.restore_tail(*mark));
-        let archiving = Archiving::start(config, archive_writer, archive_sources)?;
+        let claims = inbox.mailbox(Event::Promoted);
+        let archiving = Archiving::start(config, archive_writer, archive_sources, claims)?;
         let sources = StatusSources {
             archive: archiving.report.clone(),
             store: store.clone(),
@@ -257,6 +262,23 @@ pub(crate) fn wait_briefly_until_ready(config: &Config, status: &SharedStatus) {
     while !status.is_ready() && Instant::now() < deadline {
         thread::sleep(Duration::from_millis(2));
     }
+}
+
+/// Begins what a member does because of a promotion, and returns where it takes the command's orders.
+fn start_heralds(
+    config: &Config,
+    (handshake, status): (&Handshake, &Arc<SharedStatus>),
+    inbox: &Inbox,
+    background: &Handle,
+) -> Result<Desk, NodeError> {
+    let record = Record::read(&config.data_dir)?;
+    let desk = Desk::Member(record.candidacy.begun().cloned());
+    background.spawn(herald::call_old_members(record, handshake.clone(), status.clone()));
+    if config.was_standby {
+        background
+            .spawn(herald::return_to_following(status.clone(), inbox.mailbox(|()| Event::Restart)));
+    }
+    Ok(desk)
 }
 
 pub(crate) fn new_metrics(config: &Config, storage: &Storage) -> Arc<Metrics> {

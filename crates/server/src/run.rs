@@ -50,6 +50,7 @@ fn start_when_there_is_space(
     stop_signals: &mut StopSignals,
 ) -> Result<Option<Node>, NodeError> {
     let probes = Arc::new(probes);
+    let config = &crate::promotion::role::settle(config)?;
     let start = if config.standby_of.is_empty() { Node::start } else { standby::start };
     if !config.standby_of.is_empty() {
         let config = config.clone();

@@ -5,11 +5,13 @@
 //!
 //! - [`runner`] injects faults into one cluster, as scripted by scenarios.
 //! - [`fleet`] does so for many clusters at once, on one machine or on many.
+//! - [`drill`] takes two regions through a mistaken delete, two moves and a loss.
 //! - A [`run`] observes one cluster. Its [`load`] records a [`history`] of every request and
 //!   answer.
 //! - [`check`] compares that history with the promises in `docs/guarantees.md`.
 
 pub mod check;
+pub mod drill;
 pub mod fleet;
 pub mod history;
 pub mod load;

@@ -1,7 +1,7 @@
 //! The `tidemark-faults` program.
 
 use clap::Parser;
-use tidemark_faults::{fleet, runner};
+use tidemark_faults::{drill, fleet, runner};
 
 /// The mounted disks are millions of pages, which one thread allocates and another frees. glibc
 /// keeps freed pages in the arena of the first.
@@ -14,11 +14,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     Run(runner::Args),
     Fleet(fleet::Args),
+    Drill(drill::Args),
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Run(args) => runner::run(&args),
+        Command::Drill(args) => drill::run(&args),
         Command::Fleet(args) => fleet::run(&args),
     }
 }

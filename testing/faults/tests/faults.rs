@@ -152,3 +152,13 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
     remove_dir_if_present(&out.join("host-5/cluster-1")).unwrap();
     assert!(!merge.output().unwrap().status.success());
 }
+
+/// A small form of `make drill`.
+#[test]
+fn a_prefix_comes_back_and_the_region_moves_moves_back_and_is_lost() {
+    for mode in ["strict", "relaxed"] {
+        let arguments = format!("drill --nodes 3 --rate 500 --seconds 1 --tier {mode}");
+        let said = assert_passes(&mut runner(&out_dir(&format!("drill-{mode}")), &arguments));
+        assert_eq!(said.matches("have fetched 0 bytes of state").count().min(2), 2, "{said}");
+    }
+}

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use tidemark_model::{
-    Search, copies, disks, machines, meetings, promotions, recovery, restores, skips, upgrades, witnesses,
+    Search, copies, disks, machines, meetings, promotions, recovery, restores, skips, upgrades,
+    witnesses,
 };
 
 fn main() -> ExitCode {
@@ -31,7 +32,9 @@ fn main() -> ExitCode {
         run.expect_safe(&format!("upgrades: {scenario:?}"), || upgrades::search(scenario, None));
     }
     for scenario in promotions::Scenario::QUICK.into_iter().chain([promotions::Scenario::LONG]) {
-        run.expect_safe(&format!("promotions: {scenario:?}"), || promotions::search(scenario, None));
+        run.expect_safe(&format!("promotions: {scenario:?}"), || {
+            promotions::search(scenario, None)
+        });
     }
     run.expect_safe("witnesses", || witnesses::search(None));
     if run.has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS }

@@ -69,7 +69,8 @@ impl Scenario {
         Self { commands: 2, sets: &[0b0111, 0b0011, 0b1100], has_archive: true },
     ];
     /// The search of `make model`.
-    pub const LONG: Self = Self { commands: 3, sets: &[0b0111, 0b1110, 0b1100], has_archive: false };
+    pub const LONG: Self =
+        Self { commands: 3, sets: &[0b0111, 0b1110, 0b1100], has_archive: false };
 }
 
 /// One thing that happens. The numbers are those of a command and of a standby.
@@ -225,7 +226,8 @@ impl Promotions {
         // A forced successor's log begins anew, so it feeds no entry of the old cluster.
         let feeds = |it: &&Standby| !matches!(it.joined, Some(Successor::Forced(..)));
         let fellow = state.standbys.iter().filter(feeds).find(|it| it.entries >= next);
-        let is_fed = |it: &LastEntry| it.stage > Stage::Proposed || self.has(Mutant::TakeUndurableLastEntry);
+        let is_fed =
+            |it: &LastEntry| it.stage > Stage::Proposed || self.has(Mutant::TakeUndurableLastEntry);
         let named = match fellow {
             Some(fellow) => fellow.named.filter(|_| fellow.entries == next),
             None if state.is_stopped => return None,
@@ -250,7 +252,8 @@ impl Promotions {
         };
         let has_rival = members(standby.pledges).any(|it| is_rival(&commands[it]));
         if standby.joined.is_none() {
-            if standby.pledges >> number != 0 || (has_rival && !self.has(Mutant::PledgeBesideRival)) {
+            if standby.pledges >> number != 0 || (has_rival && !self.has(Mutant::PledgeBesideRival))
+            {
                 command.has_failed = true;
                 return Some(());
             }
@@ -310,7 +313,8 @@ impl Promotions {
     fn can_finish(self, mut state: State, standbys: Set) -> bool {
         let again = COMMANDS_MAX;
         state.commands[again] = Command { standbys, is_forced: true, ..Command::default() };
-        let each = |step: fn(usize, usize) -> Step| members(standbys).map(move |it| step(again, it));
+        let each =
+            |step: fn(usize, usize) -> Step| members(standbys).map(move |it| step(again, it));
         let follows = (0..=WRITES_MAX).flat_map(|_| members(standbys).map(Step::Follow));
         let steps = each(Step::Pledge).chain([Step::Decide(again)]).chain(each(Step::Tell));
         for step in steps.chain(follows).chain(each(Step::Begin)) {
@@ -353,13 +357,15 @@ impl Model for Promotions {
             let kinds = sets.iter().flat_map(|set| [(*set, false), (*set, true)]);
             let with = |mut state: State, (standbys, is_forced): (Set, bool)| {
                 let meets = |it: &Command| {
-                    let is_decided_elsewhere = it.is_forced == is_forced && (has_archive || !is_forced);
+                    let is_decided_elsewhere =
+                        it.is_forced == is_forced && (has_archive || !is_forced);
                     it.standbys & standbys != 0 || is_decided_elsewhere
                 };
                 state.commands[number] = Command { standbys, is_forced, ..Command::default() };
                 state.commands[..number].iter().all(meets).then_some(state)
             };
-            let next = states.iter().flat_map(|it| kinds.clone().filter_map(|kind| with(*it, kind)));
+            let next =
+                states.iter().flat_map(|it| kinds.clone().filter_map(|kind| with(*it, kind)));
             states = next.collect();
         }
         states
@@ -386,8 +392,11 @@ impl Model for Promotions {
             Step::Read => self.serve(&mut state, Mutant::ReadBehindLastEntry)?,
             Step::Advance => {
                 let last = state.last.as_mut().filter(|_| !before.is_stopped)?;
-                last.stage =
-                    if last.stage == Stage::Proposed { Stage::Durable } else { Stage::KnownToLeader };
+                last.stage = if last.stage == Stage::Proposed {
+                    Stage::Durable
+                } else {
+                    Stage::KnownToLeader
+                };
             }
             Step::Undo => drop(state.last.take_if(|it| it.stage == Stage::Proposed)?),
             Step::Stop => state.is_stopped = true,
@@ -418,10 +427,13 @@ impl Model for Promotions {
             Property::sometimes("a forced successor serves", |_: &Self, state: &State| {
                 state.serving().any(|it| it != Successor::Planned)
             }),
-            Property::sometimes("a second command finishes the first", |_: &Self, state: &State| {
-                let found = state.commands[1].chosen.and(state.commands[1].found);
-                state.serving().any(|it| Some(it) == found)
-            }),
+            Property::sometimes(
+                "a second command finishes the first",
+                |_: &Self, state: &State| {
+                    let found = state.commands[1].chosen.and(state.commands[1].found);
+                    state.serving().any(|it| Some(it) == found)
+                },
+            ),
         ]
     }
 }

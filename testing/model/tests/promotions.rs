@@ -18,7 +18,11 @@ fn every_mutant_is_caught() {
     for (mutant, scenario, expected) in [
         (Mutant::WriteBehindLastEntry, same, &[LostWrite, OldClusterServes][..]),
         (Mutant::ReadBehindLastEntry, same, &[OldClusterServes]),
-        (Mutant::TakeUndurableLastEntry, same, &[LostWrite, OldClusterServes, CannotFinish, TwoHistories]),
+        (
+            Mutant::TakeUndurableLastEntry,
+            same,
+            &[LostWrite, OldClusterServes, CannotFinish, TwoHistories],
+        ),
         (Mutant::ObeyEarlierBallot, same, &[CannotFinish]),
         (Mutant::PledgeBesideRival, overlapping, &[TwoWinners]),
         (Mutant::FollowWhilePledged, overlapping, &[TwoWinners]),

@@ -1,7 +1,8 @@
 //! Records which variants of the core's inputs, outputs and messages a run has exercised.
 //!
 //! Each list below becomes a `match` without a wildcard, so the simulator does not compile until a
-//! new variant is listed. The test of random runs then fails until some run exercises it.
+//! new variant is listed. The test of random runs then fails until some run exercises it, or names it as one
+//! that only scenarios do.
 
 use std::ops::Deref;
 
@@ -36,7 +37,7 @@ macro_rules! variants {
 variants! {
     Input<'_, Caller> {
         Call, CallsRefused,
-        Message, Dialled, Closed, Refused, Invited, Connected, Disconnected, Unreachable, MessagesLost,
+        Message, Dialled, Closed, Refused, Invited, Promoted, Connected, Disconnected, Unreachable, MessagesLost,
         Health, ExtraLogBytes, LogOutweighsState, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
         Log, LogRead, LogReadThrottled, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
@@ -51,7 +52,7 @@ variants! {
     }
     Action { Log, Send, Apply, ReadLog, SnapshotState, FetchState, Restart, Quit }
     Operation { Kv, Record, Records, Barrier, PassedRead, Change, MoveLeader, Init, Vouch }
-    Change { Add, Promote, Remove, FinishUpgrade, Move }
+    Change { Add, Promote, Remove, FinishUpgrade, Move, HandOver }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,
         StillWaiting, StillWorking, EarlyAnswers, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,

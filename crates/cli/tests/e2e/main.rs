@@ -50,6 +50,7 @@ mod mends;
 mod observability;
 mod patroni;
 mod programs;
+mod promotion;
 mod quarantine;
 mod receiver;
 mod recover;

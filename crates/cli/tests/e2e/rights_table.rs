@@ -48,7 +48,7 @@ const ROWS: &[(Needs, &[u8], &str)] = &[
     (Root, b"\x08\x02\x12\x12http://127.0.0.1:1", "MemberUpdate"),
     (Root, b"\x08\x01\x22\x02\x05\x00", "Backup"),
     (Root, b"", "HashKV Defragment Vouch Finish AuthEnable AuthDisable UserList RoleList"),
-    (Root, b"", "ReleaseSpans Snapshot Standbys/Change"),
+    (Root, b"", "ReleaseSpans Snapshot Standbys/Change Promotion/Order"),
     (Root, NAMED, "UserGet UserDelete RoleAdd RoleGet RoleDelete RoleGrantPermission"),
     (Root, b"\x0a\x01k\x12\x01k", "UserAdd UserChangePassword RoleRevokePermission"),
     (Root, b"\x0a\x01k\x12\x01k", "UserGrantRole UserRevokeRole"),

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use super::claim::Claim;
 use super::faults::Faults;
 use super::io::{Action, Event, Job, Now, Purpose, Report, Settings, Standing};
 use super::lag::Lag;
@@ -63,6 +64,7 @@ pub struct Archiver {
     next_step_at: u64,
     pub(super) claims_again_at: u64,
     standing: Standing,
+    pub(super) claim: Option<Claim>,
 }
 
 enum Step {
@@ -130,7 +132,25 @@ impl Archiver {
             next_step_at: 0,
             claims_again_at: 0,
             standing: Standing::default(),
+            claim: None,
         }
+    }
+
+    /// Says that a promotion has made this member's cluster, which therefore takes over its predecessors' archive.
+    pub fn set_claim(&mut self, claim: Option<Claim>) {
+        self.claim = claim;
+    }
+
+    /// The claim of another cluster that has the archive now. The member must halt if that has replaced its own.
+    pub fn claim_of_owner(&self) -> Option<&Claim> {
+        self.owner().and(self.view.as_ref()?.manifest.claim.as_ref())
+    }
+
+    /// The manifest by which this member's cluster would take the archive over, if it has yet to and may.
+    fn takeover(&self, now: Now) -> Option<Manifest> {
+        self.owner()?;
+        let next = self.view.as_ref()?.manifest.claimed_by(self.claim.as_ref()?, now.unix)?;
+        Some(Manifest { writer: self.standing.member, ..next })
     }
 
     /// Returns what to do now. Call it after each event, and every few milliseconds, for as long as the member serves.
@@ -316,7 +336,8 @@ impl Archiver {
 
     fn act_on_view(&mut self, now: Now, standing: &Standing) -> Option<Action> {
         if self.owner().is_some() {
-            return None;
+            let manifest = self.takeover(now).filter(|_| now.elapsed >= self.next_step_at)?;
+            return Some(self.create(now, manifest, Vec::new()));
         }
         let view = self.view.as_mut()?;
         let unjudged = view.manifest.anchor.filter(|_| view.needs_hash);
@@ -334,10 +355,14 @@ impl Archiver {
             return None;
         }
         let (manifest, pages) = self.propose(now, standing)?;
+        Some(self.create(now, manifest, pages))
+    }
+
+    fn create(&mut self, now: Now, manifest: Manifest, pages: Vec<(Span, Vec<u8>)>) -> Action {
         assert!(manifest.is_sound(), "a manifest that is written can be read");
         self.step = Step::Creating(Box::new(manifest.clone()));
         self.next_step_at = now.elapsed + CREATE_PAUSE_MILLIS;
-        Some(Action::Create(manifest, pages))
+        Action::Create(manifest, pages)
     }
 
     /// The writer looks after each create anyway.
@@ -473,7 +498,12 @@ impl Archiver {
         let view = self.view.as_ref()?;
         let index = view.manifest.anchor.map_or(0, |it| it.index.0);
         let advice = "Nothing has been written. Give each cluster its own URL";
-        if let Some(owner) = self.owner() {
+        let succeeds = |it: &&Claim| it.predecessors.contains(&self.standing.cluster_id);
+        if self.takeover(now).is_some() {
+            None
+        } else if let Some(Claim { cluster_id, .. }) = self.claim_of_owner().filter(succeeds) {
+            Some(format!("it has passed to the promoted cluster {cluster_id:x}"))
+        } else if let Some(owner) = self.owner() {
             Some(format!(
                 "two clusters have one URL: the archive belongs to cluster {owner:x}, and this is cluster {:x}. {advice}",
                 self.standing.cluster_id

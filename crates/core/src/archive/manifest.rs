@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use super::claim::Claim;
+
 /// No index or count in a sound archive comes near this, so sums of them cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
 const BORN_BYTES: usize = 6;
@@ -189,17 +191,27 @@ pub struct Manifest {
     pub pruned_through: Index,
     /// When it was last pruned, in milliseconds since 1970.
     pub pruned_at: u64,
+    /// Present if a promotion has made that cluster. It follows the other fields, as JSON.
+    #[serde(skip)]
+    pub claim: Option<Claim>,
 }
 
 impl Manifest {
     /// Its bytes.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a vector takes any length")
+        let mut bytes = postcard::to_stdvec(self).expect("a vector takes any length");
+        if let Some(claim) = &self.claim {
+            serde_json::to_writer(&mut bytes, claim).expect("it has a JSON form");
+        }
+        bytes
     }
 
     /// Decodes a manifest, unless it contradicts itself.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (manifest, []) = postcard::take_from_bytes::<Self>(bytes).ok()? else { return None };
+        let (mut manifest, claim) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        if !claim.is_empty() {
+            manifest.claim = Some(serde_json::from_slice(claim).ok()?);
+        }
         manifest.is_sound().then_some(manifest)
     }
 
@@ -211,6 +223,7 @@ impl Manifest {
         (1..1 << (8 * BORN_BYTES)).contains(&self.number)
             && numbers.chain(self.bases.iter().map(|it| it.millis)).all(|it| it < NUMBER_MAX)
             && self.next.is_none_or(|it| (1..=NUMBER_MAX).contains(&it.0))
+            && self.claim.as_ref().is_none_or(|it| it.cluster_id == self.cluster_id)
             && self.spans.iter().all(Span::is_sound)
             && self.spans.is_sorted_by(|one, next| one.last.index < next.first)
             && self.bases.is_sorted_by_key(|it| it.index)

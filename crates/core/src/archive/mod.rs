@@ -10,11 +10,12 @@
 //! | Invariant | The rule that keeps it |
 //! |---|---|
 //! | No power cut can undo an archived entry | [`Standing::limit`] |
-//! | The archive is of one cluster, and between two gaps of one history | `Archiver::is_foreign`, and the [`Anchor`] |
+//! | The archive is of one cluster or its promoted successors, and between two gaps of one history | `Archiver::is_foreign`, the [`Claim`], and the [`Anchor`] |
 //! | An object that the newest manifest needs is never deleted | [`Manifest::is_dead_span`], [`Manifest::is_dead_base`] |
 //! | A retained revision can be restored | [`Manifest::prune`] |
 
 mod archiver;
+mod claim;
 mod coverage;
 mod faults;
 mod io;
@@ -27,6 +28,7 @@ mod tests;
 mod view;
 
 pub use self::archiver::Archiver;
+pub use self::claim::Claim;
 pub use self::coverage::{Gap, Stretch};
 pub use self::io::{Action, Event, Job, Now, Purpose, Report, Settings, Standing};
 pub use self::manifest::{Anchor, Base, Basing, Manifest, ObjectId, Page, Span, Times};

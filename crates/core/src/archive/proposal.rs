@@ -8,6 +8,7 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use super::archiver::{Archiver, BaseWork, SweepWork};
+use super::claim::Claim;
 use super::io::{Now, Purpose, Standing};
 use super::manifest::{Base, Basing, Manifest, ObjectId, Page, Span};
 use super::view::{Verdict, View};
@@ -37,6 +38,7 @@ impl Archiver {
         next.number += 1;
         if next.number == 1 {
             (next.cluster_id, next.pruned_at) = (standing.cluster_id, now.unix);
+            next.claim.clone_from(&self.claim);
         }
         let unchanged = next.clone();
         let mut pages = Vec::new();
@@ -206,6 +208,28 @@ impl Archiver {
 }
 
 impl Manifest {
+    /// Whether this is the archive of that cluster.
+    pub fn is_of(&self, cluster_id: u64) -> bool {
+        self.number > 0 && self.cluster_id == cluster_id
+    }
+
+    /// The next manifest, which gives the archive to that claim at the time `unix_millis`, unless it has no right to it.
+    pub fn claimed_by(&self, claim: &Claim, unix_millis: u64) -> Option<Self> {
+        let has_right = self.number == 0
+            || claim.predecessors.contains(&self.cluster_id)
+            || self.claim.as_ref().is_some_and(|earlier| claim.outbids(earlier));
+        let mut next = has_right.then(|| self.clone())?;
+        if !claim.is_planned {
+            next.begin_gap(0);
+        }
+        if self.number == 0 {
+            next.pruned_at = unix_millis;
+        }
+        (next.writer, next.basing) = (0, None);
+        let (number, cluster_id) = (self.number + 1, claim.cluster_id);
+        Some(Self { number, cluster_id, claim: Some(claim.clone()), ..next })
+    }
+
     fn begin_gap(&mut self, writer: u64) {
         (self.next, self.anchor, self.is_stranded, self.writer) = (None, None, false, writer);
     }

@@ -138,6 +138,9 @@ impl<C: Client> Core<C> {
             Input::Dialled(peer, address, found) => replica.handle_dialled(peer, address, found),
             Input::Refused(caller, refused) => replica.handle_refused(caller, refused),
             Input::Invited(caller, invitation) => replica.handle_invitation(caller, invitation),
+            Input::Promoted(it) => {
+                replica.handle_promoted(it.cluster_id, it.lineage, it.continues());
+            }
             Input::Connected(peer) => {
                 replica.handle_link_up(peer);
                 router.handle_connected(replica, peer);

@@ -146,7 +146,8 @@ impl Router {
         }
         let (term, millis) = (replica.term(), self.stopwatch.millis());
         let (last_grant, last_clear) = (self.last_grant, self.writes.last_clear());
-        replica.may_evaluate().then_some(Leading { term, millis, last_grant, last_clear })
+        let leads = replica.may_evaluate() && !has_handed_over(replica);
+        leads.then_some(Leading { term, millis, last_grant, last_clear })
     }
 
     pub fn reply_memory(&self) -> &ReplyMemory {
@@ -285,6 +286,9 @@ impl Router {
             let failure = Failure::Unavailable(NOTHING_IS_SERVED.to_owned());
             return self.answer(call.origin, Err(failure));
         }
+        if has_handed_over(replica) {
+            return self.answer(call.origin, Err(unavailable(replica)));
+        }
         if !replica.may_answer() {
             return self.route_without_state(replica, call);
         }
@@ -382,7 +386,8 @@ impl Router {
 
     /// Lets go of everything that depends on leading a term, once this node no longer leads it.
     fn follow_term(&mut self, replica: &mut Replica) {
-        if !self.writes.enter_term(replica.is_leader().then(|| replica.term())) {
+        let leads = replica.is_leader() && !has_handed_over(replica);
+        if !self.writes.enter_term(leads.then(|| replica.term())) {
             return;
         }
         self.stopwatch.restart();
@@ -396,6 +401,11 @@ impl Router {
         let queued = self.writes.take_queued();
         self.route_all(replica, queued);
     }
+}
+
+/// Whether the cluster has committed its last entry. Every call that has not been written then fails at once.
+fn has_handed_over(replica: &Replica) -> bool {
+    replica.identity().membership.successor().is_some()
 }
 
 /// All that any member knows of a request's context. A leader adds the time that it has measured.

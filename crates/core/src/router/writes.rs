@@ -4,7 +4,7 @@ use tidemark_kv::{Command, Draft, Prefetched, Request, ResponseRef};
 use tidemark_log::Index;
 use tidemark_replica::{ELECTION_TICKS, Replica, Sample};
 
-use super::{Router, context_of};
+use super::{Router, context_of, has_handed_over};
 use crate::admin;
 use crate::call::{CALL_TICKS_MAX, Call, Operation};
 use crate::first_version::serves_nothing;
@@ -24,6 +24,7 @@ impl Router {
         self.follow_term(replica);
         if replica.is_leader()
             && replica.may_answer()
+            && !has_handed_over(replica)
             && !serves_nothing(&replica.identity().membership)
             && !replica.refuses_puts()
             && self.fences.admits_all(&writes, replica.term())
@@ -87,7 +88,7 @@ impl Router {
     }
 
     fn prefetch_singly(&mut self, replica: &mut Replica, writes: Part) {
-        if replica.is_leader() {
+        if replica.is_leader() && !has_handed_over(replica) {
             self.writes.readmit_singly(writes);
         } else {
             self.route_all(replica, writes.into_calls());
@@ -215,7 +216,7 @@ impl Router {
 
     /// Gives other threads the writes for which there is room.
     fn start_writes(&mut self, replica: &Replica) {
-        if !writes::may_evaluate(replica) {
+        if !writes::may_evaluate(replica) || has_handed_over(replica) {
             return;
         }
         self.writes.note_applied(replica.applied());

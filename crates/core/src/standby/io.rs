@@ -95,6 +95,8 @@ pub enum Input<C> {
     Fetched(Result<(Position, Box<Evidence>), String>),
     /// The state that ends there is installed, and durable. With `None`, it was dropped.
     Installed(Option<Position>),
+    /// [`Output::SaveCandidacy`] is done.
+    CandidacySaved,
 }
 
 /// One thing for the host to do. It carries these out in order, and none may block.
@@ -119,4 +121,10 @@ pub enum Output {
     Discard,
     /// Call [`Read::run`] on a view taken after now.
     Read(Read),
+    /// Take a snapshot of the state.
+    Snapshot,
+    /// Make the [candidacy](super::Standby::candidacy) durable, and keep trying if that fails.
+    SaveCandidacy,
+    /// Close the log, and start again. It now has the identity of a voter.
+    Restart,
 }

@@ -34,6 +34,8 @@ pub struct Standing {
     pub cluster_id: u64,
     /// The [root](tidemark_replica::Lineage::root) of that cluster's lineage.
     pub root: u64,
+    /// If a promotion has made that cluster: the one that it has replaced, and the last entry that it has of that.
+    pub predecessor: Option<(u64, Index)>,
     /// That cluster's durability.
     pub mode: Mode,
     /// The nodes that its entries pass through, with its own name last.

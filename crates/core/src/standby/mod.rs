@@ -12,6 +12,7 @@
 //! | `chain` | Checks each entry against the one before, and keeps the log |
 //! | `freshness` | Asks for read indexes, and knows how old the state may be |
 //! | `calls` | Serves reads, and passes the other calls on |
+//! | `promotion` | Obeys `tidemark promote`, and becomes a voter |
 //! | `report` | The status |
 //! | `feed` | The source's side: whom it admits, and what it gives |
 //! | `message` | What the two send each other |
@@ -22,6 +23,7 @@ mod feed;
 mod freshness;
 mod io;
 mod message;
+mod promotion;
 mod report;
 mod sources;
 #[cfg(test)]
@@ -40,6 +42,7 @@ use self::chain::{Break, Chain};
 pub use self::feed::{Door, Feed, Offer, Step};
 pub use self::io::{Config, Disk, Found, Input, LinkId, Output};
 pub use self::message::{Hello, Message, Signal, Standing, weight};
+use self::promotion::Prospects;
 use self::sources::{Choice, OUTRANKED, Sources};
 use crate::admission::{Admission, Client, Room};
 use crate::call::Answer;
@@ -86,6 +89,7 @@ pub struct Standby<C> {
     chain: Chain,
     admission: Admission<C>,
     calls: Calls,
+    prospects: Prospects,
     outputs: Vec<Output>,
     has_work: bool,
 }
@@ -126,6 +130,7 @@ impl<C: Client> Standby<C> {
             chain,
             admission: Admission::new(config.limits),
             calls,
+            prospects: Prospects::default(),
             outputs: Vec::new(),
             has_work: false,
             config,
@@ -158,6 +163,7 @@ impl<C: Client> Standby<C> {
             Input::Membership(membership) => {
                 self.cluster_id = membership.cluster_id().or(self.cluster_id);
                 self.membership = *membership;
+                self.note_succession();
             }
             Input::SnapshotBlocked => self.chain.submit(Op::Sync),
             Input::SnapshotSaved(index) => {
@@ -170,6 +176,7 @@ impl<C: Client> Standby<C> {
             Input::CannotApply => {}
             Input::Fetched(outcome) => self.handle_fetched(outcome),
             Input::Installed(position) => self.handle_installed(position),
+            Input::CandidacySaved => self.handle_candidacy_saved(),
         }
     }
 
@@ -180,6 +187,7 @@ impl<C: Client> Standby<C> {
             self.sources.poll(self.clock, &mut self.outputs);
         }
         self.make_room();
+        self.poll_departure();
         let situation = self.situation();
         let term = situation.link.map(|_| self.chain.last().term);
         self.admission.set_progress(term, self.chain.last().index);
@@ -227,7 +235,9 @@ impl<C: Client> Standby<C> {
 
     /// Whether nothing waits for a tick. The host may then leave a quarter of a second between ticks.
     pub fn is_idle(&self) -> bool {
-        !self.has_clients() && (!self.is_following() || self.applied >= self.chain.last().index)
+        !self.has_clients()
+            && self.intake_limit().is_none()
+            && (!self.is_following() || self.applied >= self.chain.last().index)
     }
 
     /// The room for writes and for reads, as [a member](crate::Core::write_room) has it.
@@ -309,7 +319,12 @@ impl<C: Client> Standby<C> {
         };
         let window = self.config.window_bytes.cast_signed();
         let free = window - self.chain.unwritten_weight().cast_signed() - self.room;
-        if free >= window / 4 && !self.disk.is_full && self.disk.stall != Some(Stall::Exhausted) {
+        let is_held = self.intake_limit().is_some_and(|it| it <= self.chain.last().index);
+        if free >= window / 4
+            && !is_held
+            && !self.disk.is_full
+            && self.disk.stall != Some(Stall::Exhausted)
+        {
             self.room += free;
             self.outputs.push(Output::Send(link, Signal::Room(free.cast_unsigned()).into()));
         }
@@ -348,7 +363,10 @@ impl<C: Client> Standby<C> {
     /// standby fetched its state, it would serve the rehearsal's bookings, and give up what may be the last copy of today's.
     fn take_standing(&mut self, link: LinkId, standing: Standing) {
         let (theirs, is_ours) = (standing.cluster_id, self.is_own_cluster(&standing));
-        let root = self.membership.lineage().map(|it| it.root);
+        if self.membership.succession.predecessors.contains(&theirs) {
+            return self.close(link, "a promotion has replaced its cluster");
+        }
+        let (root, through) = (self.membership.lineage().map(|it| it.root), standing.through);
         if !is_ours && (root != Some(standing.root) || root == Some(Lineage::UNKNOWN_ROOT)) {
             return self.halt_for_cluster(link, theirs);
         }
@@ -374,6 +392,10 @@ impl<C: Client> Standby<C> {
         if !is_ours {
             return self.halt_for_cluster(link, theirs);
         }
+        if !self.may_install(through) {
+            return self
+                .close(link, "it is beyond the entry at which a promotion holds this standby");
+        }
         let source = self.sources.source_of(link).expect("it is open");
         self.close_all("a state is being fetched");
         (self.stage, self.cluster_id) = (Stage::Fetching(at_least, source), Some(theirs));
@@ -382,7 +404,7 @@ impl<C: Client> Standby<C> {
 
     fn is_own_cluster(&self, standing: &Standing) -> bool {
         mutant!(FollowAnotherCluster => return true);
-        self.cluster_id.is_none_or(|id| id == standing.cluster_id)
+        self.cluster_id.is_none_or(|id| id == standing.cluster_id) || self.is_succeeded_by(standing)
     }
 
     fn meet(&mut self, link: LinkId, position: Position, hash: Option<u64>) {
@@ -411,7 +433,17 @@ impl<C: Client> Standby<C> {
         self.close(link, "its log lacks the next entry");
     }
 
-    fn take_entries(&mut self, link: LinkId, entries: Vec<Entry>) {
+    fn take_entries(&mut self, link: LinkId, mut entries: Vec<Entry>) {
+        if let Some(limit) =
+            self.intake_limit().filter(|it| entries.last().is_some_and(|last| last.index > *it))
+        {
+            entries.retain(|it| it.index <= limit);
+            if !entries.is_empty() {
+                self.take_entries(link, entries);
+            }
+            return self
+                .close(link, "a promotion holds this standby: run `tidemark promote` again");
+        }
         if let Err(why) = self.chain.append(&entries) {
             return self.handle_break(link, &why);
         }
@@ -444,7 +476,7 @@ impl<C: Client> Standby<C> {
         let source = self.sources.current().and_then(|it| self.sources.source_of(it));
         self.close_all("a state has been fetched");
         source.inspect(|it| self.sources.note_fetched(*it, None));
-        if is_proved {
+        if is_proved && self.may_install(position.index) {
             self.stage = Stage::Installing(hash);
             self.outputs.push(Output::Install { position, hash });
         } else {

@@ -109,6 +109,9 @@ impl<C: Client> Standby<C> {
                 address(source),
                 self.chain.last().index
             ),
+            _ if self.candidacy().hold().is_some() => {
+                "a forced promotion holds this standby: run `tidemark promote` again".to_owned()
+            }
             _ if self.disk.is_full => "this standby's disk is full: make room".to_owned(),
             (_, Some(source)) if self.live_link().is_none() => {
                 format!("this standby's source, {}, is in touch with no leader", address(source))

@@ -92,6 +92,16 @@ impl Sources {
         }
     }
 
+    /// Puts one more source at the end of the list.
+    pub fn add(&mut self) {
+        self.listed.push(Source::default());
+    }
+
+    /// Makes this source the next to be tried.
+    pub fn try_next(&mut self, source: usize) {
+        self.next_source = source;
+    }
+
     pub fn current(&self) -> Option<LinkId> {
         self.current
     }

@@ -19,6 +19,8 @@ mod ledger;
 #[macro_use]
 mod members;
 #[macro_use]
+mod promotions;
+#[macro_use]
 mod rights;
 #[macro_use]
 mod standby;

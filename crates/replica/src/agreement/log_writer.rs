@@ -51,6 +51,7 @@ fn note_pending_memberships(cx: &mut Context, entries: &[Entry]) {
     cx.identity.pending.retain(|pending| log.holds(pending.position));
     for entry in entries.iter().filter(|entry| entry.kind == Kind::Membership as u8) {
         match Membership::decode(&entry.payload) {
+            Ok(membership) if is_of_predecessor(cx, &membership) => {}
             Ok(membership) => cx.identity.pending.push(membership),
             Err(error) => cx.actions.push(Action::Quit(format!(
                 "the membership at index {} cannot be read ({error}): upgrade this node",
@@ -59,6 +60,14 @@ fn note_pending_memberships(cx: &mut Context, entries: &[Entry]) {
         }
         cx.request_save(Urgency::Prompt);
     }
+}
+
+/// A planned successor's log begins with the old cluster's entries, which a new disk is sent like any others.
+///
+/// D takes the old cluster's last entry for a pending membership of its own. Until D hears that it has committed, D
+/// would count the old voters in its quorums.
+fn is_of_predecessor(cx: &Context, membership: &Membership) -> bool {
+    cx.membership().seeded.is_some_and(|it| membership.position.index < it.first_index)
 }
 
 fn note_openings(cx: &mut Context, entries: &[Entry]) {

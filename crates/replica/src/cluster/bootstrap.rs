@@ -13,7 +13,7 @@
 //! it would serve an empty ledger and sell every slot again.
 
 use tidemark_formats::ClusterVersion;
-use tidemark_log::{Index, Position};
+use tidemark_log::Position;
 use tidemark_mutant::mutant;
 
 use crate::cluster::status_exchange::StatusExchange;
@@ -29,7 +29,7 @@ use crate::serving::catch_up::StateTracker;
 const ROLL_CALL_TICKS: u64 = 4 * ELECTION_TICKS;
 
 /// How far the clocks of a recovered cluster's members may differ.
-const CLOCK_SKEW_MICROS_MAX: u64 = 60_000_000;
+pub const CLOCK_SKEW_MICROS_MAX: u64 = 60_000_000;
 
 /// Why a request to init has not yielded a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -351,11 +351,7 @@ pub(crate) fn first_membership(cx: &Context, request: InitRequest) -> Membership
     };
     if let Some(seed) = seed {
         let seats = first.members.len();
-        first.position = seed.first_position(Index(latest.saturating_sub(epoch)), cx.raft.term());
-        first.seeded = Some(seed.lineage(first.position.index, epoch));
-        first.losses = seed.losses(first.position.index);
-        first.former_names.clone_from(&seed.names);
-        first.secret = seed.secret;
+        seed.begin(&mut first, latest, cx.raft.term());
         first.voters_min = if seats > 1 { seats / 2 + 1 } else { 0 };
     }
     crate::safety::fence::give_secret(cx, &mut first);
@@ -388,6 +384,8 @@ pub(crate) fn outcome(cx: &Context, token: InitToken) -> Result<(), InitError> {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_log::Index;
+
     use super::*;
     use crate::testing::{at, blank_context, context, hear, name, status};
 

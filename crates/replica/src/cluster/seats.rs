@@ -6,7 +6,7 @@
 //! step makes a majority harder to find.
 
 use fastrand::Rng;
-use tidemark_log::{Index, Mode, Position};
+use tidemark_log::{Index, Mode};
 use tidemark_mutant::mutant;
 
 use crate::address::is_same_address;
@@ -15,11 +15,8 @@ use crate::node::context::Context;
 use crate::protocol::status::PeerStatus;
 use crate::safety::quorum::{Voice, expected_voice, is_quorum};
 use crate::safety::version;
-use crate::saved::membership::{Member, Membership, Role, Vacancy};
+use crate::saved::membership::{MEMBERS_MAX, Member, Membership, Role, Successor, Vacancy};
 use crate::serving::catch_up::StateTracker;
-
-/// The identity, which holds the membership more than once, must fit beside the vote.
-const MEMBERS_MAX: usize = 16;
 
 /// An operator's change to the membership. Ids are those of [`Member::public_id`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +41,8 @@ pub enum Change {
         /// Where its node will answer.
         peer_address: String,
     },
+    /// End the cluster with a [last entry](super::promotion) that names this successor.
+    HandOver(Successor),
 }
 
 /// Why a change was refused. It did not happen.
@@ -80,6 +79,8 @@ pub enum ChangeError {
     SoleVoter,
     #[error("{0}")]
     NotAllUpgraded(String),
+    #[error("{0}")]
+    UnfitSuccessor(String),
 }
 
 /// Proof that the leader may propose one change now.
@@ -95,7 +96,8 @@ impl<'a> ChangePlanner<'a> {
     pub fn new(cx: &'a Context, opening: Index) -> Option<Self> {
         let may_change = has_committed_in_own_term(cx, opening)
             && !cx.raft.is_transferring_leadership()
-            && cx.pending_memberships().next().is_none();
+            && cx.pending_memberships().next().is_none()
+            && cx.membership().successor().is_none();
         may_change.then_some(Self { cx, opening })
     }
 
@@ -146,6 +148,13 @@ impl<'a> ChangePlanner<'a> {
                 }
             }
             Change::Move { id, peer_address } => return self.moved(id, peer_address, state, rng),
+            Change::HandOver(_) if !next.is_established() => return Err(ChangeError::Busy),
+            Change::HandOver(successor) => {
+                if let Some(why) = super::promotion::why_unfit(&successor, next.version) {
+                    return Err(ChangeError::UnfitSuccessor(why));
+                }
+                next.succession.successor = Some(successor);
+            }
             Change::FinishUpgrade => {
                 next.version =
                     version::to_finish_with(self.cx).map_err(ChangeError::NotAllUpgraded)?;
@@ -206,8 +215,7 @@ impl<'a> ChangePlanner<'a> {
             let has_new_loss = current.losses.clone().merge(&self.cx.identity.losses);
             let opens_term =
                 self.cx.mode() == Mode::Relaxed && current.position.term < self.cx.raft.term();
-            (has_new_loss || opens_term || current.position == Position::default())
-                .then(|| current.clone())
+            (has_new_loss || opens_term || !current.is_in_own_log()).then(|| current.clone())
         })
     }
 

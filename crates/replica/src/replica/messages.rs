@@ -18,7 +18,7 @@ use crate::safety::fork::{self, Verdict};
 use crate::safety::{fence, trust, version};
 use crate::saved::doubt::Doubt;
 use crate::saved::hashes::Sample;
-use crate::{DiskId, Message, Name, Rejoin, SeededNode};
+use crate::{DiskId, Halt, Lineage, Message, Name, Rejoin, SeededNode};
 
 impl Replica {
     /// Takes a message from the node that calls itself `from`.
@@ -71,6 +71,17 @@ impl Replica {
     /// Takes what a caller has said of its cluster, whether or not the host has let it in.
     pub fn handle_invitation(&mut self, caller: &Name, invitation: Invitation) {
         self.exchange.note_invitation(&self.cx, caller, invitation);
+    }
+
+    /// Takes the word of the archive, or of a caller, that a promotion has made this cluster. It may go on with the log of another.
+    pub fn handle_promoted(&mut self, cluster_id: u64, lineage: Lineage, continues: Option<u64>) {
+        if fence::is_succeeded_by(self.cx.membership(), cluster_id, lineage)
+            && !self.cx.has_withdrawn()
+        {
+            self.note_seed(lineage.seed_last);
+            let is_lossless = continues == self.cx.membership().cluster_id();
+            self.halt(Halt::Succeeded { cluster_id, is_lossless });
+        }
     }
 
     pub(super) fn halt_if_replaced(&mut self) {

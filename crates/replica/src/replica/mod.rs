@@ -35,10 +35,10 @@ use crate::agreement::log_writer::{LogWriter, NewEntries};
 use crate::agreement::outbox::Outbox;
 use crate::agreement::replication::Leadership;
 use crate::agreement::term_check::FollowerChecks;
-use crate::cluster::adoption;
 use crate::cluster::bootstrap::RollCall;
 use crate::cluster::seats::ChangePlanner;
 use crate::cluster::status_exchange::StatusExchange;
+use crate::cluster::{adoption, promotion};
 use crate::config::STATUS_TICKS;
 use crate::node::consensus::RaftRole;
 use crate::node::context::{Context, Urgency};
@@ -273,7 +273,8 @@ impl Replica {
         if !self.cx.has_withdrawn() {
             self.count.poll(&mut self.cx);
         }
-        self.state.poll(&mut self.cx, self.target);
+        let limit = promotion::apply_limit(&self.cx);
+        self.state.poll(&mut self.cx, self.target, limit);
         self.assert_invariants();
         actions.append(&mut self.cx.actions);
     }

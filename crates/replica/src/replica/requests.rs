@@ -8,9 +8,9 @@ use tidemark_mutant::mutant;
 use super::Replica;
 use crate::agreement::replication::{self};
 use crate::agreement::term_check::{Electorate, TermCheck, TermCheckStatus};
-use crate::cluster::adoption;
 use crate::cluster::bootstrap::{self, InitError};
 use crate::cluster::seats::ChangePlanner;
+use crate::cluster::{adoption, promotion};
 use crate::node::context::Context;
 use crate::protocol::status::InitRequest;
 use crate::saved::hashes::Sample;
@@ -42,6 +42,7 @@ impl Replica {
             |next: &Membership| next.position.term == self.term() && next.voters().count() == 3;
         self.is_leader()
             && !self.is_handing_over()
+            && !promotion::has_last_entry(&self.cx)
             && !self.cx.pending_joint().is_some_and(is_own_third)
     }
 
@@ -117,7 +118,8 @@ impl Replica {
     fn latest_commit(&self) -> Option<Position> {
         let committed = self.committed();
         let has_committed_in_term = committed.index >= self.leadership.as_ref()?.opening();
-        (has_committed_in_term && self.cx.membership().is_established()).then_some(committed)
+        let serves = self.cx.membership().is_established() && !promotion::has_last_entry(&self.cx);
+        (has_committed_in_term && serves).then_some(committed)
     }
 
     /// On a follower, asks the voters whether the leader still leads. `None` if this node takes no

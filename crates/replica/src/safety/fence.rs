@@ -120,6 +120,18 @@ impl Fence {
     }
 }
 
+/// A node stops for any later cluster of its root that a promotion has made, wherever it hears of it. A promotion is no
+/// rehearsal, and its nodes are at other addresses.
+///
+/// A region is lost, its standbys are promoted by force, and the region's power returns. Its nodes would dial only each other.
+///
+/// A cluster that has handed over serves nothing anyway, and still feeds the standbys that lag.
+pub(crate) fn is_succeeded_by(ours: &Membership, cluster_id: u64, lineage: Lineage) -> bool {
+    mutant!(IgnorePromotedSuccessor => return false);
+    let is_later = ours.lineage().is_some_and(|it| lineage.succeeds(it));
+    is_later && ours.cluster_id() != Some(cluster_id) && ours.successor().is_none()
+}
+
 /// Every membership from cluster version 12 on has a secret, and keeps the one that it has inherited.
 ///
 /// The new cluster has a new members' authority, so the three cannot shake hands with it. If they halted for

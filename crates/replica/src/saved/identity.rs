@@ -49,6 +49,13 @@ pub enum Halt {
     Replaced(Name),
     /// What it holds as committed is contradicted, in this way.
     Contradicted(String),
+    /// A promotion has made a later cluster, which has claimed the archive or called this node.
+    Succeeded {
+        /// That cluster.
+        cluster_id: u64,
+        /// Whether it has every write of this node's cluster, whose last entry this node has missed.
+        is_lossless: bool,
+    },
 }
 
 impl fmt::Display for Halt {
@@ -61,6 +68,17 @@ impl fmt::Display for Halt {
                  address. To join that cluster, stop this node and run `tidemark recover --rejoin` \
                  on its data directory. If that is only a rehearsal, see \"A node has halted\" in the \
                  runbook"
+            ),
+            Self::Succeeded { cluster_id, is_lossless: true } => write!(
+                f,
+                "its cluster has handed over to cluster {cluster_id:x}. To make this node a standby of \
+                 that, restart it with --standby-of"
+            ),
+            Self::Succeeded { cluster_id, is_lossless: false } => write!(
+                f,
+                "standbys have been promoted to cluster {cluster_id:x}, which replaces this node's. This \
+                 disk may hold writes that were lost then. To follow that cluster, see \"The region is \
+                 lost\" in the runbook"
             ),
             Self::Contradicted(how) => write!(
                 f,
@@ -367,6 +385,13 @@ impl Identity {
     /// The highest index that another member has been seen to hold as committed.
     pub fn seen_committed(&self, member: DiskId) -> Option<Index> {
         self.witnessed.get(&member).map(|progress| progress.durable_commit)
+    }
+
+    /// The last entry of its cluster, if that has handed over to a successor which has lost nothing.
+    pub fn last_entry(&self) -> Option<Position> {
+        let has_missed_it = matches!(self.halt, Some(Halt::Succeeded { is_lossless: true, .. }));
+        let known = self.membership.successor().map(|_| self.membership.position);
+        known.or(self.seed_heard.filter(|_| has_missed_it))
     }
 
     /// The cluster's durability mode, once there is a cluster.

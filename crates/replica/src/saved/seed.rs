@@ -106,6 +106,27 @@ impl Seed {
         if was_dropped { 0 } else { self.epoch }
     }
 
+    /// Makes `first` the first membership of a cluster that is made from this seed at the time `now`, on a disk in that `term`.
+    pub(crate) fn begin(&self, first: &mut Membership, now: u64, term: Term) {
+        let epoch = first.cluster.map_or(0, |it| it.epoch);
+        first.position = self.first_position(Index(now.saturating_sub(epoch)), term);
+        first.losses = self.losses(first.position.index);
+        self.bequeath(first, first.position.index);
+    }
+
+    /// Likewise, if the seed ends with its cluster's last entry. Nothing is lost, so the log goes on.
+    pub(crate) fn go_on(&self, first: &mut Membership) {
+        first.position = self.last;
+        first.losses.clone_from(&self.earlier_losses);
+        self.bequeath(first, self.last.index + 1);
+    }
+
+    fn bequeath(&self, first: &mut Membership, first_index: Index) {
+        first.seeded = Some(self.lineage(first_index, first.cluster.map_or(0, |it| it.epoch)));
+        first.former_names.clone_from(&self.names);
+        first.secret = self.secret;
+    }
+
     /// Where the new cluster's log begins. Its revisions jump there, so that no revision which a
     /// client has seen can match a new write. Its terms jump likewise, so that none seems to fall.
     ///

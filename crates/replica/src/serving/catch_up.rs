@@ -222,8 +222,8 @@ impl StateTracker {
         self.requested
     }
 
-    /// Tells the host to apply whatever has been committed.
-    pub fn poll(&mut self, cx: &mut Context, target: Option<CatchUpTarget>) {
+    /// Tells the host to apply whatever has been committed, up to `limit`.
+    pub fn poll(&mut self, cx: &mut Context, target: Option<CatchUpTarget>, limit: Option<Index>) {
         // An initial member that has never restarted has shown nothing that it could go back on.
         let is_first_start = cx.identity.opens == 1
             && cx.membership().position == Position::default()
@@ -234,8 +234,8 @@ impl StateTracker {
             || reached.is_some_and(|it| has_followed_true_leader(cx, it));
 
         // Until the log has carried out a truncation, a read could return an entry that was replaced.
-        let committed = cx.raft.commit_index();
-        let through = cx.durability.readable_limit().map_or(committed, |it| it.min(committed));
+        let limits = [cx.durability.readable_limit(), limit].into_iter().flatten();
+        let through = limits.fold(cx.raft.commit_index(), Index::min);
         if through > self.requested && !cx.has_withdrawn() {
             let entries = cx.log().recent(self.requested + 1, through).cloned().collect();
             self.requested = through;
@@ -381,7 +381,7 @@ mod tests {
         let term = cx.raft.term();
         let replayed = [(1, term), (2, at(9, 0).term), (3, term)].map(|(node, theirs)| {
             hear(&mut cx, node, |status| status.term = theirs);
-            state.poll(&mut cx, Some(CatchUpTarget::new(term, at(1, 8))));
+            state.poll(&mut cx, Some(CatchUpTarget::new(term, at(1, 8))), None);
             state.has_replayed()
         });
         assert_eq!(replayed, [false, false, true]);

@@ -4,7 +4,7 @@ use std::fmt;
 
 use tidemark_log::Index;
 
-use crate::{Halt, Name, Stall};
+use crate::{Halt, Name, Stall, Successor};
 
 /// What a node is waiting for. Each says what, if anything, an operator can do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +34,8 @@ pub enum Waiting {
     IncompleteSeed,
     /// It has stopped serving for good.
     Halted(Halt),
+    /// Its cluster has committed a last entry that names this successor.
+    HandedOver(Successor),
     /// A used disk that has lost its identity, with no cluster in sight.
     Orphaned,
     /// A peer belongs to another cluster, or is configured for one.
@@ -221,6 +223,17 @@ impl fmt::Display for Waiting {
                  Stop this node and run `tidemark recover` on it again, or make another seed",
             ),
             Self::Halted(halt) => halt.fmt(f),
+            Self::HandedOver(Successor { cluster_id, voters, .. }) => {
+                let clients: Vec<_> = voters.iter().map(|it| &*it.client_address).collect();
+                let peers: Vec<_> = voters.iter().map(|it| &*it.peer_address).collect();
+                write!(
+                    f,
+                    "this cluster has handed over to cluster {cluster_id:x}, which serves clients at {}. \
+                     To make this node a standby of that, restart it with --standby-of {}",
+                    clients.join(","),
+                    peers.join(",")
+                )
+            }
             Self::Orphaned => f.write_str(
                 "this node has no identity of its own and waits to join the cluster: start its \
                  peers. If none of them has the data, restore a backup. To let `tidemark init` \

@@ -21,12 +21,13 @@ const HUNG_LOG_TICKS: u64 = 8 * ELECTION_TICKS;
 pub struct WatchLimit {
     position: Position,
     has_leader: bool,
+    has_handed_over: bool,
 }
 
 impl WatchLimit {
     /// That of a standby, whose log holds only committed entries.
     pub fn of_standby(position: Position, has_leader: bool) -> Self {
-        Self { position, has_leader }
+        Self { position, has_leader, has_handed_over: false }
     }
 
     /// The last entry that watchers may be shown.
@@ -38,6 +39,11 @@ impl WatchLimit {
     /// be committing writes of which this node hears nothing.
     pub fn has_leader(self) -> bool {
         self.has_leader
+    }
+
+    /// Whether the cluster has committed its last entry. Its standbys and its archive still read the log, but watchers must move.
+    pub fn has_handed_over(self) -> bool {
+        self.has_handed_over
     }
 }
 
@@ -77,7 +83,9 @@ impl WatchLimit {
         let index = last_committed_in_files(cx).min(state.shown());
         let position = cx.log().position(index).filter(|_| state.is_complete(cx));
         let position = position.ok_or(WatchRefusal::CatchingUp)?;
-        Ok(Self { position, has_leader: is_leader || is_in_touch_with_leader(cx) })
+        let has_handed_over = cx.membership().successor().is_some();
+        let has_leader = (is_leader || is_in_touch_with_leader(cx)) && !has_handed_over;
+        Ok(Self { position, has_leader, has_handed_over })
     }
 }
 

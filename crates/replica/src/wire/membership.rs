@@ -10,7 +10,8 @@ use crate::{DiskId, Losses, Name, Secret};
 /// A [membership](crate::Membership) on the wire.
 ///
 /// Its secret travels as one more former seat, whose address has no port. A field of its own would keep an
-/// earlier program from reading the version, and so from saying why it must stop.
+/// earlier program from reading the version, and so from saying why it must stop. Its succession, if it has one, follows
+/// that in the same way, as JSON.
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Membership(Fields);
@@ -19,14 +20,21 @@ impl Carries<crate::Membership> for Membership {
     fn pack(membership: &crate::Membership) -> Self {
         let mut fields = Fields::pack(membership);
         fields.former_seats.extend(membership.secret.map(|it| ("secret".into(), it.into())));
+        if !membership.succession.is_empty() {
+            let json = serde_json::to_string(&membership.succession).expect("it has a JSON form");
+            fields.former_seats.push(("succession".into(), json));
+        }
         Self(fields)
     }
 
     fn unpack(mut self) -> crate::Membership {
         let last = self.0.former_seats.last();
+        let succession = last.and_then(|(_, address)| serde_json::from_str(address).ok());
+        self.0.former_seats.pop_if(|_| succession.is_some());
+        let last = self.0.former_seats.last();
         let secret = last.and_then(|(_, address)| Secret::try_from(address.clone()).ok());
         self.0.former_seats.pop_if(|_| secret.is_some());
-        crate::Membership { secret, ..self.0.unpack() }
+        crate::Membership { secret, succession: succession.unwrap_or_default(), ..self.0.unpack() }
     }
 }
 
@@ -42,7 +50,7 @@ wire_struct! {
         former_names: Vec<Name>,
         former_seats: Vec<(Name, String)>,
         version: ClusterVersion,
-    } without secret
+    } without secret, succession
 }
 
 wire_struct!(ClusterConfig carries crate::ClusterConfig { cluster_id: u64, mode: Mode, window: u64 } without epoch);
@@ -106,6 +114,7 @@ pub enum Change {
     Remove(DiskId),
     FinishUpgrade,
     Move { id: DiskId, peer_address: String },
+    HandOver(crate::Successor),
 }
 
 impl Carries<crate::Change> for Change {
@@ -116,6 +125,7 @@ impl Carries<crate::Change> for Change {
             crate::Change::Remove(id) => Self::Remove(id),
             crate::Change::FinishUpgrade => Self::FinishUpgrade,
             crate::Change::Move { id, peer_address } => Self::Move { id, peer_address },
+            crate::Change::HandOver(successor) => Self::HandOver(successor),
         }
     }
 
@@ -126,6 +136,7 @@ impl Carries<crate::Change> for Change {
             Self::Remove(id) => crate::Change::Remove(id),
             Self::FinishUpgrade => crate::Change::FinishUpgrade,
             Self::Move { id, peer_address } => crate::Change::Move { id, peer_address },
+            Self::HandOver(successor) => crate::Change::HandOver(successor),
         }
     }
 }

@@ -127,3 +127,23 @@ fn an_epoch_travels_in_a_variant_of_its_own() {
     assert_eq!([plain[0], dated[0]], [1, 2]);
     assert_eq!(postcard::from_bytes::<Membership>(&dated).unwrap().unpack(), membership);
 }
+
+#[test]
+fn a_succession_travels_only_if_there_is_one_and_beside_any_secret() {
+    let mut membership =
+        crate::testing::context(tidemark_log::Mode::Strict, 2).membership().clone();
+    membership.former_seats.push(("succession".into(), "host:1".into()));
+    let voters = membership.members.iter().cloned().map(Into::into).collect();
+    let successor = crate::Successor { cluster_id: u64::MAX, ballot: 7, voters };
+    let some = crate::Succession { predecessors: vec![3, 2], successor: Some(successor) };
+    for succession in [crate::Succession::default(), some] {
+        for secret in [None, Some(crate::Secret([9; 16]))] {
+            let sent =
+                crate::Membership { secret, succession: succession.clone(), ..membership.clone() };
+            let bytes = postcard::to_stdvec(&Membership::pack(&sent)).unwrap();
+            assert_eq!(postcard::from_bytes::<Membership>(&bytes).unwrap().unpack(), sent);
+            assert_eq!(crate::Membership::decode(&sent.encode()).unwrap(), sent);
+            assert_eq!(bytes.contains(&b'{'), !succession.is_empty());
+        }
+    }
+}

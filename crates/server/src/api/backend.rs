@@ -30,6 +30,7 @@ use crate::api::call::requester::Requester;
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
 use crate::peer::Handshake;
+use crate::promotion::desk::Desk;
 
 /// The node as the API server sees it.
 ///
@@ -51,6 +52,7 @@ pub(crate) struct Backend {
     pub snapshots: Snapshots,
     pub users_mark: UsersMark,
     pub logged_policy: LoggedPolicy,
+    pub promotion: Desk,
 }
 
 impl Backend {

@@ -16,6 +16,16 @@ pub const FINISH_UPGRADE: &str = "/tidemark.Upgrade/Finish";
 pub const RELEASE_SPANS: &str = "/tidemark.Rescue/ReleaseSpans";
 /// Takes a [`ChangeStandbys`](tidemark_kv::ChangeStandbys) and returns the [`Standbys`](tidemark_kv::auth::Standbys) before it.
 pub const CHANGE_STANDBYS: &str = "/tidemark.Standbys/Change";
+/// Takes and returns a [`PromoteMessage`]. It is safe to repeat. `FAILED_PRECONDITION` is a refusal.
+pub const PROMOTE: &str = "/tidemark.Promotion/Order";
+
+/// An [`Order`](tidemark_core::promotion::Order) of `tidemark promote`, or the [`Report`](tidemark_core::promotion::Report) that answers it.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct PromoteMessage {
+    /// Its JSON.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub json: Bytes,
+}
 
 /// A request without fields.
 #[derive(Clone, Copy, PartialEq, prost::Message)]

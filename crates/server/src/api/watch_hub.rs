@@ -310,7 +310,12 @@ pub(super) fn access(backend: &Backend) -> Result<WatchLimit, Failure> {
     if backend.status.serves_nothing() {
         return Err(Failure::Unavailable(NOTHING_IS_SERVED.to_owned()));
     }
-    backend.watch_limit.borrow().map_err(|refusal| match refusal {
+    let limit = *backend.watch_limit.borrow();
+    if limit.is_ok_and(WatchLimit::has_handed_over) {
+        let why = "this cluster has handed over to its successor: `tidemark status` names that";
+        return Err(Failure::Unavailable(why.to_owned()));
+    }
+    limit.map_err(|refusal| match refusal {
         WatchRefusal::NotAMember => Failure::Rejected(
             "this node is not a member of the cluster, so it has no events: watch a member".into(),
         ),

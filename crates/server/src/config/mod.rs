@@ -65,6 +65,8 @@ pub struct Config {
     pub initial_cluster: Vec<InitialMember>,
     /// The peer addresses that a standby follows, best first. A member has none. A standby's `initial_cluster` has only itself.
     pub standby_of: Vec<Address>,
+    /// Whether a promotion has made a member of this node, whose command line is still a standby's.
+    pub was_standby: bool,
     /// How old a state a standby may show to a serializable read.
     pub staleness_max: Duration,
     /// This member was added to a running cluster, and must never bootstrap one.
@@ -256,6 +258,7 @@ impl Config {
             advertise_client,
             initial_cluster,
             standby_of,
+            was_standby: false,
             staleness_max: given.max_staleness.unwrap_or(Duration::from_secs(2)),
             join: given.join.unwrap_or(false),
             count_from_1970: given.count_from_1970.unwrap_or(false),

@@ -81,10 +81,18 @@ impl Source {
     pub fn offer_to(&self, guest: &Guest) -> Result<Offer, String> {
         let Backend { status, store, log, .. } = &*self.backend;
         let limit = *self.backend.watch_limit.borrow();
-        let (Ok(limit), Some((tidemark, mode))) = (limit, status.tidemark()) else {
+        // A fellow may lack the last entry, and this node the majority that it would make.
+        let handed_over = status.handed_over_through();
+        let limit = limit.ok().map(|it| it.position().index).or(handed_over);
+        let (Some(limit), Some((tidemark, mode))) = (limit, status.tidemark()) else {
             return Err("it is not serving: see its status".to_owned());
         };
-        let offer = Offer::new(log.terms().base(), limit.position().index, tidemark, mode);
+        let offer = Offer::new(
+            log.terms().base(),
+            limit,
+            tidemark.max(handed_over.unwrap_or_default()),
+            mode,
+        );
         if self.backend.users() == Users::Unknown {
             return Err("it has not caught up yet".to_owned());
         }
@@ -106,6 +114,8 @@ impl Source {
         Standing {
             cluster_id: membership.cluster_id().unwrap_or_default(),
             root: membership.lineage().unwrap_or_default().root,
+            predecessor: (membership.succession.predecessors.first().copied())
+                .zip(membership.seeded.map(|it| it.seed_last.index)),
             mode: membership.cluster.map(|it| it.mode).unwrap_or_default(),
             route,
             leader: self.is_live().then(|| status.leader.unwrap_or_default()),

@@ -32,8 +32,9 @@ pub(crate) struct SharedStatus {
     is_leader: AtomicBool,
     has_replayed: AtomicBool,
     deters_clients: AtomicBool,
-    /// Whether the node has halted, or has been removed from its cluster.
+    /// Whether the node has halted or has been removed, or its cluster has handed over.
     is_out: AtomicBool,
+    has_handed_over: AtomicBool,
     dropped_out: Notify,
     membership: Mutex<Membership>,
     published: Notify,
@@ -80,7 +81,8 @@ impl SharedStatus {
         let is_removed = identity.has_joined
             && !replica.may_forward()
             && matches!(replica.waiting(), Some(Waiting::NoSeat { .. }));
-        let is_out = identity.halt.is_some() || is_removed;
+        self.has_handed_over.store(identity.last_entry().is_some(), Relaxed);
+        let is_out = identity.halt.is_some() || is_removed || identity.last_entry().is_some();
         self.note_out(is_out, replica.should_deter_clients());
     }
 
@@ -105,6 +107,19 @@ impl SharedStatus {
         let status = self.status.lock();
         // All that a standby has is below it, and its status may be a tick old.
         Some((Index(if status.standby.is_some() { u64::MAX } else { status.tidemark_index }), mode))
+    }
+
+    /// Whether this member's cluster has ended with a planned promotion.
+    pub fn has_handed_over(&self) -> bool {
+        self.has_handed_over.load(Relaxed)
+    }
+
+    /// The old cluster's last entry, while this node has applied it, and its successor has yet to commit a membership of its own.
+    pub fn handed_over_through(&self) -> Option<Index> {
+        let membership = self.membership.lock();
+        let last = membership.continues().and(membership.seeded)?.seed_last;
+        let is_applied = self.status.lock().applied_index >= last.index.0;
+        (membership.position == last && is_applied).then_some(last.index)
     }
 
     fn note_out(&self, is_out: bool, deters_clients: bool) {

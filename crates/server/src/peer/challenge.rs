@@ -14,20 +14,28 @@
 //! | Replay a response | That covers a challenge with another nonce |
 //! | Send the challenge back | The two tags have different labels |
 //! | Pass the challenge on to a rehearsal | A node answers only for its own address |
+//!
+//! A promoted cluster is at addresses that no old node dials, so it calls them with an *announcement*. That needs no nonce,
+//! since it stays true.
+//!
+//! ```text
+//! announcement = tag claim          tag = HMAC-SHA256(secret, "announcement" claim)
+//! ```
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use tidemark_replica::{Lineage, Secret};
 
-/// No challenge or response is longer.
+/// None of these messages is longer.
 pub(super) const BYTES_MAX: usize = 1 << 10;
 
 type Tag = [u8; 32];
 type Nonce = [u8; 32];
 
-/// Neither is a prefix of the other.
+/// None is a prefix of another.
 const CHALLENGE: &[u8] = b"Tidemark challenge";
 const RESPONSE: &[u8] = b"Tidemark response";
+const ANNOUNCEMENT: &[u8] = b"Tidemark announcement";
 
 fn mac(secret: Secret, parts: &[&[u8]]) -> Hmac<Sha256> {
     let mac = Hmac::new_from_slice(&secret.0).expect("HMAC takes a key of any length");
@@ -77,6 +85,17 @@ pub(super) fn respond(
     Some([&tag[..], &lineage].concat())
 }
 
+/// What a promoted cluster tells the members of the one before. `claim` is JSON.
+pub(super) fn announcement(secret: Secret, claim: &[u8]) -> Vec<u8> {
+    [&mac(secret, &[ANNOUNCEMENT, claim]).finalize().into_bytes()[..], claim].concat()
+}
+
+/// The claim in an announcement, if its sender has our secret.
+pub(super) fn check_announcement(secret: Secret, announcement: &[u8]) -> Option<&[u8]> {
+    let (tag, claim): (&Tag, _) = announcement.split_first_chunk()?;
+    mac(secret, &[ANNOUNCEMENT, claim]).verify_slice(tag).ok().map(|()| claim)
+}
+
 #[cfg(test)]
 mod tests {
     use fastrand::Rng;
@@ -107,6 +126,22 @@ mod tests {
             let response = respond((secret, lineage), |it| it == address, challenge.bytes());
             Self { successor: (secret, lineage), address, challenge, response: response.unwrap() }
         }
+    }
+
+    #[test]
+    fn an_announcement_counts_only_whole_and_under_our_secret_and_no_other_message_is_one() {
+        for_each_seed(|Exchange { successor: (secret, _), challenge, response, .. }, rng| {
+            let claim: [u8; 40] = random(rng);
+            let mut bytes = announcement(*secret, &claim);
+            assert_eq!(check_announcement(*secret, &bytes), Some(&claim[..]));
+            assert_eq!(check_announcement(Secret(random(rng)), &bytes), None);
+            let at = rng.usize(..bytes.len());
+            assert_eq!(check_announcement(*secret, &bytes[..at]), None);
+            bytes[at] ^= 1 << rng.u8(..8);
+            for other in [&bytes[..], challenge.bytes(), response] {
+                assert_eq!(check_announcement(*secret, other), None);
+            }
+        });
     }
 
     fn for_each_seed(check: impl Fn(&Exchange, &mut Rng)) {

@@ -14,6 +14,7 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
+use tidemark_core::archive::Claim;
 use tidemark_dial::Dialler;
 use tidemark_formats::Announcement;
 use tidemark_replica::{
@@ -31,6 +32,8 @@ use super::roster::{Peer, SharedRoster};
 use crate::config::{Address, Config};
 use crate::net::tls::{PeerCertificate, PeerTls, Stream};
 
+/// A promoted cluster repeats its announcement this often to a process that has had it.
+const ANNOUNCEMENT_HOLD: Duration = Duration::from_secs(5);
 /// This does not change with the protocol's version, which the hello carries.
 const MAGIC: [u8; 8] = *b"TIDEMK\x00\x02";
 /// Sent by builds of protocol version 1, whose hello announced no versions.
@@ -56,6 +59,8 @@ pub(crate) enum Purpose {
     Standby,
     /// The requests of a standby's fetch or repair.
     StandbyState,
+    /// One [announcement](super::challenge) of a promoted cluster.
+    Announcement,
 }
 
 impl Purpose {
@@ -245,6 +250,45 @@ impl Handshake {
         .await
     }
 
+    /// Tells whoever answers at `address` of this promoted cluster. A member keeps the connection for as long as its process
+    /// lives, up to [`ANNOUNCEMENT_HOLD`], and nobody else is called again before then.
+    pub async fn announce(&self, address: &str, claim: &Claim) {
+        let secret = self.roster.borrow().secret;
+        let (Ok(Address { host, port }), Some(secret)) = (address.parse(), secret) else { return };
+        let bytes = challenge::announcement(
+            secret,
+            &serde_json::to_vec(claim).expect("it has a JSON form"),
+        );
+        let tell = async |mut socket: TcpStream| {
+            socket.write_all(&Purpose::Announcement.preface()).await?;
+            send(&mut socket, &bytes).await.map(|()| socket)
+        };
+        let Ok(mut socket) = self.dialler.dial((&host, port), self.timeout, tell).await else {
+            return;
+        };
+        let held = async {
+            if socket.read_u8().await.is_err() {
+                std::future::pending::<()>().await;
+            }
+            socket.read_u8().await
+        };
+        drop(timeout(ANNOUNCEMENT_HOLD, held).await);
+    }
+
+    /// Passes the claim in the announcement on an accepted connection to `heed`, if it proves itself, and then holds the connection.
+    pub async fn hear(&self, mut socket: TcpStream, heed: impl FnOnce(Claim)) -> io::Result<()> {
+        let received = self.with_timeout(receive(&mut socket, challenge::BYTES_MAX)).await?;
+        let secret = self.roster.borrow().secret;
+        let json = secret.and_then(|secret| challenge::check_announcement(secret, &received));
+        let Some(claim) = json.and_then(|it| serde_json::from_slice(it).ok()) else {
+            return Ok(());
+        };
+        heed(claim);
+        socket.write_u8(0).await?;
+        drop(timeout(ANNOUNCEMENT_HOLD, socket.read_u8()).await);
+        Ok(())
+    }
+
     /// Fails unless the `hello` that a dial has got is that of `name`, and the two nodes accept each other.
     fn check_answer(
         &self,
@@ -287,6 +331,7 @@ impl Handshake {
             Purpose::Challenge,
             Purpose::Standby,
             Purpose::StandbyState,
+            Purpose::Announcement,
         ];
         let purpose = purposes.into_iter().find(|it| *it as u8 == preface[MAGIC.len()]);
         let purpose = purpose.filter(|_| preface.starts_with(&MAGIC)).ok_or_else(|| {

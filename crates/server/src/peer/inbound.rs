@@ -134,6 +134,10 @@ impl PeerListener {
             Purpose::Challenge => {
                 return self.handshaking.hold(from.ip(), self.handshake.respond(socket)).await;
             }
+            Purpose::Announcement => {
+                let heed = |claim| self.events.post(PeerEvent::Announced(claim));
+                return self.handshaking.hold(from.ip(), self.handshake.hear(socket, heed)).await;
+            }
             Purpose::Lifeline => {
                 let lifeline = socket.as_fd().try_clone_to_owned()?;
                 let (_, peer) = self.greet(socket, from).await?;

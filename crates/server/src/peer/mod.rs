@@ -45,6 +45,7 @@ pub(crate) mod values;
 use std::sync::Arc;
 
 use tidemark_core::PeerMessage;
+use tidemark_core::archive::Claim;
 use tidemark_replica::{Invitation, Name, RefusedCaller, SeededNode};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -78,6 +79,8 @@ pub(crate) enum PeerEvent {
     Refused(Name, RefusedCaller),
     /// A member of a live cluster has called this node, which belongs to none.
     Invited(Name, Invitation),
+    /// A caller that has the cluster's secret says that a promotion has made this cluster.
+    Announced(Claim),
     /// Both of our connections to that name are up.
     Up(Name),
     /// One of our connections to that name has ended, so messages to it may have been lost.

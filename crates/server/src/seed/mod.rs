@@ -83,3 +83,19 @@ impl LogDirectory for LogFiles {
 pub fn refused(why: &str) -> NodeError {
     NodeError::Refused(why.to_owned())
 }
+
+/// The file that a standby has from its first pledge to a promotion on.
+pub(crate) const PROMOTION: &str = "PROMOTION";
+
+/// Removes every sign that a directory is or has been a standby's.
+pub fn forget_standby(data_dir: &Path) -> std::io::Result<()> {
+    remove_durably(data_dir, PROMOTION).and_then(|()| StandbyRecord::remove(data_dir))
+}
+
+/// Removes a file of the data directory, if it is there.
+pub(crate) fn remove_durably(data_dir: &Path, name: &str) -> std::io::Result<()> {
+    match std::fs::remove_file(data_dir.join(name)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| std::fs::File::open(data_dir)?.sync_all()),
+    }
+}

@@ -46,10 +46,7 @@ impl StandbyRecord {
 
     /// Durably makes the directory no standby's, if it is one.
     pub fn remove(data_dir: &Path) -> io::Result<()> {
-        match fs::remove_file(data_dir.join(FILE_NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| File::open(data_dir)?.sync_all()),
-        }
+        super::remove_durably(data_dir, FILE_NAME)
     }
 
     /// A standby's directory must not be started as a member's by mistake. It would wait to be added, and serve nobody.

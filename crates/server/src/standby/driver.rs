@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_core::promotion::Order;
 use tidemark_core::standby::{Disk, Input, LinkId, Output, Signal, Standby};
 use tidemark_core::watchdog::Watchdog;
 use tidemark_log::{Index, Log, Notice, Position};
-use tidemark_replica::{Space, Stall, WatchLimit, WatchRefusal};
+use tidemark_replica::{Candidate, Space, Stall, WatchLimit, WatchRefusal};
 use tidemark_store::{FetchPlan, StagedCheckpoint};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -22,12 +23,14 @@ use super::fetch::{Donor, Fetch, Progress, Repairs};
 use crate::api::backend::Backend;
 use crate::api::call::caller::Caller;
 use crate::api::placement::Answers;
-use crate::config::Config;
+use crate::config::{Address, Config};
 use crate::error::{Exit, NodeError};
 use crate::event::Event;
 use crate::observe::metrics::Metrics;
 use crate::peer::Purpose;
 use crate::peer::standby_link::{StandbyLink, frame_of};
+use crate::promotion::desk::{Errand, StandbyDesk, time_of_day};
+use crate::promotion::record::Record;
 use crate::seed::StandbyRecord;
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::{ReaderEvent, Readers};
@@ -49,6 +52,7 @@ const STOP_TIME_MAX: Duration = Duration::from_secs(5);
 pub(super) enum News {
     Input(Input<Caller>),
     Fetched(Result<StagedCheckpoint, String>),
+    Errand(Box<Errand>),
 }
 
 pub(super) struct Driver {
@@ -68,6 +72,7 @@ pub(super) struct Driver {
     pub background: Handle,
     pub news: mpsc::UnboundedSender<News>,
     pub repairs: Arc<Repairs>,
+    pub desk: Arc<StandbyDesk>,
     pub work: Work,
 }
 
@@ -232,8 +237,8 @@ impl Driver {
 
     fn choose_donor_of_values(&self, cluster_id: u64) {
         let (source, mut donor) = (self.core.proved_source(), self.repairs.0.lock());
-        let wanted = source.map(|it| (&self.config.standby_of[it], cluster_id));
-        if donor.as_ref().map(|it| (&it.address, it.cluster_id)) != wanted {
+        let wanted = source.map(|it| (self.address_of(it), cluster_id));
+        if donor.as_ref().map(|it| (it.address.clone(), it.cluster_id)) != wanted {
             wanted.inspect(|(address, _)| tracing::info!("following {address}"));
             *donor = source.map(|it| self.donor(it, cluster_id));
         }
@@ -242,7 +247,7 @@ impl Driver {
     fn donor(&self, source: usize, cluster_id: u64) -> Arc<Donor> {
         Arc::new(Donor {
             handshake: self.backend.handshake.clone(),
-            address: self.config.standby_of[source].clone(),
+            address: self.address_of(source),
             cluster_id,
             runtime: self.background.clone(),
             idle: Mutex::default(),
@@ -252,6 +257,7 @@ impl Driver {
     fn handle_news(&mut self, news: News) {
         let input = match news {
             News::Input(input) => input,
+            News::Errand(errand) => return self.obey(*errand),
             News::Fetched(outcome) => {
                 self.work.fetch.lock().transfer = None;
                 Input::Fetched(outcome.map(|staged| {
@@ -262,6 +268,39 @@ impl Driver {
             }
         };
         self.core.handle(input);
+    }
+
+    fn obey(&mut self, (order, answer): Errand) {
+        let own = Candidate {
+            disk: self.core.candidacy().disk(),
+            name: self.backend.handshake.name.clone(),
+            peer_address: self.config.initial_cluster[0].peer_address.to_string(),
+            client_address: self.config.advertise_client.to_string(),
+        };
+        let report = self.core.obey(order, own, self.backend.store.progress().hash, time_of_day());
+        let (candidacy, membership) = (self.core.candidacy().clone(), self.core.membership());
+        let members =
+            membership.members.iter().filter(|_| membership.member(candidacy.disk()).is_none());
+        let old_members = members.map(|it| it.peer_address.clone()).collect();
+        drop(answer.send((report, Record { candidacy, old_members })));
+    }
+
+    /// Any order saves it.
+    fn save_candidacy(&self) {
+        let (desk, news) = (self.desk.clone(), self.news.clone());
+        self.background.spawn(async move {
+            while let Err(why) = desk.pass_on(Order::Look).await {
+                tracing::warn!("this standby cannot take its seat yet: {why}");
+                tokio::time::sleep(FIRST_WARNING).await;
+            }
+            drop(news.send(News::Input(Input::CandidacySaved)));
+        });
+    }
+
+    /// An address that a promotion has added is dialled, and fails, if it is malformed.
+    fn address_of(&self, source: usize) -> Address {
+        let text = self.core.source_address(source);
+        text.parse().unwrap_or_else(|_| Address { host: text.to_owned(), port: 0 })
     }
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
@@ -355,13 +394,15 @@ impl Driver {
             Output::Install { position, hash } => self.install(position, hash),
             Output::Discard => self.work.fetched = None,
             Output::Read(read) => self.readers.serve(read),
+            Output::Snapshot => self.applier.snapshot(),
+            Output::SaveCandidacy => self.save_candidacy(),
+            Output::Restart => return Break(Ok(Exit::Restart)),
         }
         Continue(())
     }
 
     fn dial(&mut self, link: LinkId, source: usize) {
-        let (handshake, address) =
-            (self.backend.handshake.clone(), self.config.standby_of[source].clone());
+        let (handshake, address) = (self.backend.handshake.clone(), self.address_of(source));
         let (news, (outgoing, frames)) = (self.news.clone(), mpsc::unbounded_channel());
         let task = tokio::spawn(async move {
             let tell = |input| drop(news.send(News::Input(input)));

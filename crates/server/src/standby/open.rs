@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidemark_archive::{Archive, ArchiveError, Seal};
+use tidemark_archive::{Archive, ArchiveError, Seal, Until};
+use tidemark_core::archive::Claim;
 use tidemark_core::examine_log;
 use tidemark_core::standby::{self, Standby};
 use tidemark_kv::link;
@@ -70,7 +71,14 @@ pub(crate) fn restore_if_new(config: &Config) -> Result<(), NodeError> {
     StandbyRecord { is_restoring: true, ..StandbyRecord::default() }.save(&config.data_dir)?;
     let restore = || {
         let manifest = archive.manifest().map_err(unusable)?;
-        let target = archive.target(&manifest, None).map_err(unusable)?;
+        let mut target = archive.target(&manifest, None).map_err(unusable)?;
+        // Until a forced successor has a base, the archive ends with the old cluster's writes, of which some may be lost.
+        if let Some(Claim { lineage, .. }) = &manifest.claim
+            && (lineage.seed_last.index + 1..lineage.first_index).contains(&target.index)
+        {
+            let kept = Until::Revision(lineage.seed_last.index.0);
+            target = archive.target(&manifest, Some(kept)).map_err(unusable)?;
+        }
         let is_ahead = store.progress().position.index > target.index;
         if is_ahead || own_cluster.is_some_and(|it| it != manifest.cluster_id) {
             return Err(refused("it is not the one from which this restore began"));

@@ -8,7 +8,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
-use super::driver::{Driver, Work};
+use super::driver::{Driver, News, Work};
 use super::fetch::Repairs;
 use super::open::open;
 use crate::api::backend::Backend;
@@ -30,6 +30,8 @@ use crate::net::tls::Reloader;
 use crate::node::{self, Node};
 use crate::observe::shared_status::SharedStatus;
 use crate::peer::{Handshake, Purpose, StandbyCaller};
+use crate::promotion::desk::{Desk, StandbyDesk};
+use crate::promotion::record::Record;
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
 use crate::workers::headroom::Headroom;
@@ -50,7 +52,12 @@ pub(crate) fn start(
     let ((inbox, events), (news, arrivals)) = (Inbox::new(), mpsc::unbounded_channel());
     let (watchdog, status) = (Watchdog::default(), Arc::new(SharedStatus::default()));
     let open = |guard: &_| open(config, guard, &inbox, &scheduler);
-    let (storage, store, core) = Storage::open(config, &inbox, &scheduler, &watchdog, open)?;
+    let (storage, store, mut core) = Storage::open(config, &inbox, &scheduler, &watchdog, open)?;
+    let (record, errands) = (Record::read(&config.data_dir)?, news.clone());
+    core.resume_candidacy(record.candidacy.clone());
+    let errands = Mailbox::new(move |it| drop(errands.send(News::Errand(Box::new(it)))));
+    let desk =
+        Arc::new(StandbyDesk::new(config, record, errands, Archiving::open(config, &scheduler)?));
     let Storage { log, applier, barrier, .. } = &storage;
     let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
     let (metrics, repairs) = (node::new_metrics(config, &storage), Arc::<Repairs>::default());
@@ -78,6 +85,7 @@ pub(crate) fn start(
         scheduler,
         logged_policy: LoggedPolicy::default(),
         users_mark: UsersMark::read(&config.data_dir)?,
+        promotion: Desk::Standby(desk.clone()),
     });
     let readers = Readers::new(
         (config.reader_threads(), Headroom::start(config, store.block_cache(), background)),
@@ -106,6 +114,7 @@ pub(crate) fn start(
         background: background.clone(),
         news,
         repairs,
+        desk,
         work: Work::default(),
     };
     let driver = driver_thread.handle().spawn(driver.run(events, arrivals));

@@ -321,6 +321,29 @@ impl History {
         latest.is_some_and(|latest| first_index(latest) > first_index(membership))
     }
 
+    /// A standby takes its seat in a planned successor, which has this first membership.
+    #[cfg(test)]
+    pub fn note_handover(&mut self, first: Membership) {
+        if self.membership().is_some_and(|it| it.successor().is_some()) {
+            self.memberships.push(first);
+        }
+    }
+
+    /// The part of a node's commit that counts, given its membership. Only the entries that open terms may follow a last entry.
+    pub fn up_to_last_entry(
+        &self,
+        membership: &Membership,
+        mut commit: Position,
+    ) -> Checked<Position> {
+        while membership.successor().is_some() && commit.index > membership.position.index {
+            let record = self.record(commit)?;
+            let is_opening = [Kind::Empty as u8, Kind::Void as u8].contains(&record.entry.kind);
+            require!(is_opening, OneHistory, "{} has committed behind the last entry", At(commit));
+            commit = record.parent;
+        }
+        Ok(commit)
+    }
+
     /// A node that had the membership at `under` now holds `last` as committed.
     pub fn note_commit(&mut self, last: Position, under: Position) -> Checked<Commit> {
         if self.record(last)?.ever_committed {
@@ -380,6 +403,10 @@ impl History {
     ) -> Checked<MemoryState> {
         let first = Membership::decode(membership).map_err(crash)?;
         let (Position { term, index: first_index }, mut parent) = (first.position, held);
+        // Every voter of a forced promotion's successor makes the same jump.
+        if self.is_committed(first.position) {
+            return self.state_at(first.position);
+        }
         let is_near = first_index.0 - held.index.0 <= JUMP_MAX;
         require!(is_near, OneHistory, "no operator asked for a cluster at {first_index}");
         for index in (held.index.0 + 1..=first_index.0).map(Index) {

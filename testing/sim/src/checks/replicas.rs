@@ -166,11 +166,12 @@ impl ReplicaChecker<'_> {
     fn check_commit(&mut self, process: &Process, under: Position) -> Checked {
         let replica = process.core.replica();
         detail!("holds {} as committed", At(replica.committed()));
-        self.history.note_cluster(&replica.identity().membership, replica.committed())?;
-        let commit = self
-            .history
-            .for_machine(process.machine, |it| it.note_commit(replica.committed(), under))?;
-        self.history.note_known_commit(process.machine, replica.committed());
+        let membership = &replica.identity().membership;
+        let committed = self.history.up_to_last_entry(membership, replica.committed())?;
+        self.history.note_cluster(membership, committed)?;
+        let commit =
+            self.history.for_machine(process.machine, |it| it.note_commit(committed, under))?;
+        self.history.note_known_commit(process.machine, committed);
         if commit.displaces_others {
             self.coverage.hit(process.machine, CoverageMark::EntriesLost);
         }
@@ -257,6 +258,7 @@ impl ReplicaChecker<'_> {
                 let is_replaced = self.history.is_replaced(membership) || has_met_creator;
                 (is_replaced || has_met_rehearsal, CoverageMark::Fenced)
             }
+            Halt::Succeeded { .. } => (self.history.is_replaced(membership), CoverageMark::Fenced),
             Halt::Contradicted(_) => (
                 self.disks[machine].state_ever_diverged()
                     || process.applier.has_fetched_diverged_state

@@ -25,6 +25,7 @@ mod old_disks;
 mod outcomes;
 mod overload;
 mod past;
+mod promotion;
 mod raft_rs;
 mod readiness;
 mod reads;

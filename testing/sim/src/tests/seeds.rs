@@ -24,13 +24,12 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     assert!(upgrades.failures.is_empty(), "{:#?}", upgrades.failures);
     upgrades.coverage.variants.merge(&soak.coverage.variants);
     // A simulated machine has only one address. A move is a removal and an addition, which are both made.
-    // Only the scenarios give machines a priority.
-    assert_eq!(
-        soak.coverage.variants.missing(),
-        ["Change::FinishUpgrade", "Change::Move", "PingMessage::Bid"]
-    );
-    let missing = upgrades.coverage.variants.missing();
-    assert_eq!(missing, ["Change::Move", "PingMessage::Bid"], "no run exercised these");
+    // Only the scenarios give machines a priority, or promote a successor.
+    let left_out = ["Input::Promoted", "Change::Move", "Change::HandOver", "PingMessage::Bid"];
+    let mut missing = soak.coverage.variants.missing();
+    missing.retain(|it| !left_out.contains(&it.as_str()));
+    assert_eq!(missing, ["Change::FinishUpgrade"]);
+    assert_eq!(upgrades.coverage.variants.missing(), left_out, "no run exercised these");
 }
 
 #[test]

@@ -22,23 +22,23 @@ use crate::users::{ROOT, SALES, as_root, with_users};
 use crate::watch::{assert_sees, watch};
 
 /// Lays out the standby `s{number}` beside a cluster of at most three, and does not start it.
-fn plan(cluster: &Cluster, number: u16) -> Node {
+pub fn plan(cluster: &Cluster, number: u16) -> Node {
     let port = cluster.ports.base + 10 * (2 + number);
     Node::new(&format!("s{number}"), cluster.dir.path(), "127.0.0.1", port)
 }
 
-fn peers<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> String {
+pub fn peers<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> String {
     nodes.into_iter().map(|it| it.peer.as_str()).collect::<Vec<_>>().join(",")
 }
 
-fn start(cluster: &Cluster, number: u16, sources: &str, flags: &str) -> Node {
+pub fn start(cluster: &Cluster, number: u16, sources: &str, flags: &str) -> Node {
     let mut standby = plan(cluster, number);
     standby.flags = format!("--standby-of {sources} {flags}");
     standby.start();
     standby
 }
 
-async fn ready(standby: &Node) -> Status {
+pub async fn ready(standby: &Node) -> Status {
     standby.await_status("ready", |it| it.ready && it.leader.is_some()).await
 }
 

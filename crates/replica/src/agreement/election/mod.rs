@@ -94,8 +94,14 @@ pub(crate) struct Election {
 impl Election {
     /// A node that starts in the middle of an election lets the others campaign first. If it restarts in a
     /// loop, it would otherwise interrupt every campaign, and never live to finish its own.
+    ///
+    /// A planned successor begins in a term beyond its log without any election, and the writes wait for its first.
     pub fn after_start(cx: &Context, rng: &mut Rng) -> Self {
-        Self { has_abdicated: cx.last().term < cx.raft.term(), ..Self::new(rng) }
+        let membership = cx.membership();
+        let is_first = membership.continues().is_some()
+            && !membership.is_in_own_log()
+            && cx.raft.vote().is_none();
+        Self { has_abdicated: cx.last().term < cx.raft.term() && !is_first, ..Self::new(rng) }
     }
 
     fn new(rng: &mut Rng) -> Self {

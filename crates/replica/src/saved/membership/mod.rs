@@ -8,12 +8,14 @@
 //! - A seat that has never had a disk is a [`Vacancy`]. It is no member, so nobody can speak for it.
 
 mod stored;
+mod succession;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_formats::ClusterVersion;
 use tidemark_log::{Index, Mode, Position};
 
+pub use self::succession::{Candidate, Succession, Successor};
 use crate::address::is_same_address;
 use crate::{DiskId, Losses, Name, Secret};
 
@@ -61,7 +63,7 @@ impl Lineage {
     ///
     /// It need not descend from the other. A is recovered as B, and after a second disaster a backup
     /// of A is restored as C. B's nodes must stop for C just as A's must.
-    pub(crate) fn succeeds(self, other: Self) -> bool {
+    pub fn succeeds(self, other: Self) -> bool {
         self.may_have_root(other.root) && self.began_at() > other.began_at()
     }
 
@@ -136,9 +138,9 @@ pub struct Membership {
     /// What the members may write and do, whatever their builds could.
     pub version: ClusterVersion,
     /// Where this membership is in the log. For the first one that is zero, unless the cluster was
-    /// made from a seed.
+    /// made from a seed or by a promotion.
     pub position: Position,
-    /// Present if the cluster was made from a seed.
+    /// Present if the cluster was made from a seed, or by a promotion.
     pub seeded: Option<Lineage>,
     /// What was lost before such a cluster began. It is kept here so that a backup has it too.
     pub losses: Losses,
@@ -154,7 +156,12 @@ pub struct Membership {
     pub former_seats: Vec<(Name, String)>,
     /// It is the same in every cluster that is made from this one's seeds.
     pub secret: Option<Secret>,
+    /// The clusters that promotions have put before and after this one.
+    pub succession: Succession,
 }
+
+/// The identity, which holds the membership more than once, must fit beside the vote.
+pub(crate) const MEMBERS_MAX: usize = 16;
 
 /// Every status carries the former names, so the oldest are dropped beyond this size.
 const FORMER_NAMES_BYTES_MAX: usize = 8 << 10;
@@ -296,6 +303,17 @@ impl Membership {
         self.cluster.is_some() && self.cluster == other.cluster
     }
 
+    /// The cluster that takes over after this entry, if it is the [last](crate::cluster::promotion).
+    pub fn successor(&self) -> Option<&Successor> {
+        self.succession.successor.as_ref()
+    }
+
+    /// The id of the cluster whose log this one goes on with, if a planned promotion has made it.
+    pub fn continues(&self) -> Option<u64> {
+        let has_no_jump = self.seeded.is_some_and(|it| it.first_index == it.seed_last.index + 1);
+        self.succession.predecessors.first().copied().filter(|_| has_no_jump)
+    }
+
     /// Whether this one is of the same cluster as the other, and later.
     pub fn supersedes(&self, other: &Self) -> bool {
         self.shares_history_with(other) && self.position.index > other.position.index
@@ -306,7 +324,12 @@ impl Membership {
     ///
     /// Any other may once its membership is in the log, so that a state with a write names its cluster.
     pub fn is_established(&self) -> bool {
-        self.voters_min == 0 && self.position.index.0 > 0
+        self.voters_min == 0 && self.is_in_own_log()
+    }
+
+    /// The first membership of an empty cluster is not, and nor is that of a planned successor.
+    pub(crate) fn is_in_own_log(&self) -> bool {
+        self.position.index >= self.seeded.map_or(Index(1), |it| it.first_index)
     }
 
     /// The payload of a membership entry.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_formats::ClusterVersion;
 use tidemark_log::Position;
 
-use super::{ClusterConfig, Lineage, Member, Membership, Role, Vacancy};
+use super::{ClusterConfig, Lineage, Member, Membership, Role, Succession, Vacancy};
 use crate::ids::{DiskId, EmptyName, Name};
 use crate::{Losses, Secret};
 
@@ -28,6 +28,8 @@ pub(super) struct StoredMembership {
     former_names: Vec<Name>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     secret: Option<Secret>,
+    #[serde(default, skip_serializing_if = "Succession::is_empty")]
+    succession: Succession,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +82,7 @@ impl From<Membership> for StoredMembership {
             mut former_names,
             former_seats,
             secret,
+            succession,
         } = membership;
         let spell =
             |(name, address)| format!("{name}={address}").parse::<Name>().expect("it is not empty");
@@ -96,6 +99,7 @@ impl From<Membership> for StoredMembership {
             members,
             former_names,
             secret,
+            succession,
         }
     }
 }
@@ -114,6 +118,7 @@ impl TryFrom<StoredMembership> for Membership {
             members: seats,
             mut former_names,
             secret,
+            succession,
         } = stored;
         let former_seats = former_names.iter().filter_map(former_seat);
         let former_seats = former_seats.filter(|(_, address)| !address.starts_with('>')).collect();
@@ -143,6 +148,7 @@ impl TryFrom<StoredMembership> for Membership {
             former_names,
             former_seats,
             secret,
+            succession,
         })
     }
 }

@@ -14,7 +14,7 @@ use crate::api::services::kv::Kv;
 use crate::api::services::watch;
 use crate::api::services::watch::proxy::ProxySigns;
 use crate::api::services::{
-    auth, cluster, health, lease, locks, maintenance, node, standbys, upgrade, vouch,
+    auth, cluster, health, lease, locks, maintenance, node, promotion, standbys, upgrade, vouch,
 };
 
 // Off by default, as in etcd, because such a call fails during an election instead of waiting. It
@@ -99,6 +99,7 @@ fn other(head: &Parts, needs_leader: bool) -> Handler {
         health::method,
         maintenance::method,
         node::method,
+        promotion::method,
         standbys::method,
         upgrade::method,
         vouch::method,

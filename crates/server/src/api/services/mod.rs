@@ -15,6 +15,7 @@ pub(super) mod lease;
 pub(super) mod locks;
 pub(super) mod maintenance;
 pub(super) mod node;
+pub(super) mod promotion;
 pub(super) mod snapshot;
 pub(super) mod standbys;
 pub(super) mod upgrade;

@@ -6,9 +6,10 @@
 mod store;
 mod world;
 
-use tidemark_core::archive::Manifest;
+use tidemark_core::archive::{Claim, Manifest};
 use tidemark_log::Index;
 use tidemark_mutant::{Mutant, activate};
+use tidemark_replica::Lineage;
 
 use self::store::Object;
 use self::world::{Cluster, KEEP_MILLIS, STEP_MILLIS, World};
@@ -223,5 +224,56 @@ fn the_archive_lacks_under_a_second_and_a_follower_takes_over_from_a_dead_writer
         world.processes[dead as usize - 1].has_ended = true;
         let lag = longest_lag(&mut world, 10_000);
         assert!(lag < 4000 && writer(&world) != dead && world.gaps == 0, "seed {seed}: {lag}");
+    }
+}
+
+/// The old members rest after their last entry, or return once they have been replaced.
+#[test]
+fn a_promoted_cluster_takes_the_archive_over_and_the_old_members_see_its_claim() {
+    for (seed, is_planned) in (0..20).map(|seed| (seed, seed % 2 == 0)) {
+        let mut world = World::new(seed);
+        world.fault_percent = [0, 15][seed as usize / 2 % 2];
+        add_cluster(&mut world, new_cluster(1), 3);
+        world.processes.iter_mut().for_each(|it| it.retained_entries = 100_000);
+        run_for(&mut world, 20_000, |_| {}).unwrap();
+        let old = &mut world.clusters[0];
+        old.tidemark = old.history.len() - 1;
+        let mut new = Cluster { id: 2, ..old.clone() };
+        let last = new.tidemark;
+        if !is_planned {
+            new.history.truncate(last - 50);
+            world.processes.iter_mut().for_each(|it| it.has_ended = true);
+        }
+        add_cluster(&mut world, new, 3);
+        (0..if is_planned { 0 } else { 500 }).for_each(|_| world.commit(1));
+        let first_index = world.clusters[1].history.len();
+        let lineage =
+            Lineage { root: 1, first_index: Index(first_index as u64), ..Lineage::default() };
+        let claim =
+            Claim { cluster_id: 2, lineage, predecessors: vec![1], voters: Vec::new(), is_planned };
+        for it in &mut world.processes[3..] {
+            it.archiver.set_claim(Some(claim.clone()));
+            (it.retained_entries, it.log_first) =
+                (100_000, if is_planned { 1 } else { first_index });
+        }
+        for step in 0..KEEP_MILLIS / STEP_MILLIS {
+            world.commit(1);
+            world.clusters[1].tidemark = world.clusters[1].history.len() - 1;
+            if step == 1000 {
+                world.fault_percent = 0;
+                world.processes.iter_mut().for_each(|it| it.has_ended = false);
+            }
+            world.step().unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        }
+        let manifest = world.store.newest().unwrap();
+        let stretches = manifest.stretches();
+        assert_eq!(stretches.len(), if is_planned { 1 } else { 2 }, "seed {seed}: {manifest:?}");
+        assert!(
+            stretches[stretches.len() - 1].last.0 as usize + 100 > world.clusters[1].tidemark,
+            "seed {seed}"
+        );
+        for (at, it) in world.processes.iter().enumerate() {
+            assert_eq!(it.archiver.claim_of_owner(), (at < 3).then_some(&claim), "seed {seed}");
+        }
     }
 }

@@ -58,11 +58,15 @@ impl Store {
     /// Restores from every base as far as the manifest promises.
     pub fn check_restores(&self, entries: &Entries) -> Result<(), String> {
         let Some(manifest) = self.newest() else { return Ok(()) };
+        let predecessors = manifest.claim.as_ref().map_or(&[][..], |it| &it.predecessors);
         for base in &manifest.bases {
             let (mut index, mut hash) = (base.index, self.open(base)?);
             let check = |hash| match entries.get(&hash) {
                 Some(it) if it.is_lost => Err("the archive has an entry that the cluster has lost"),
-                Some(it) if it.cluster_id != manifest.cluster_id => {
+                Some(it)
+                    if it.cluster_id != manifest.cluster_id
+                        && !predecessors.contains(&it.cluster_id) =>
+                {
                     Err("the archive has another cluster's entry")
                 }
                 _ => Ok(()),

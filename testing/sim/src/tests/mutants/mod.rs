@@ -39,6 +39,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         | Area::Rights
         | Area::Standby
         | Area::Store => None,
+        Area::Promotions => super::promotion::scenario_test(mutant),
         Area::Members => members::scenario_test(mutant),
     }
 }
@@ -48,6 +49,7 @@ fn is_caught(mutant: Mutant) -> bool {
         let seeds = match mutant.area() {
             Area::Archive => return super::archive::random_runs_notice(mutant),
             Area::Leases => return super::leases::random_runs_notice(mutant),
+            Area::Promotions => return super::promotion::rivals::random_runs_notice(mutant),
             Area::Rights => return rights::model_notices(mutant),
             Area::Standby => return super::standby::random_runs_notice(mutant),
             Area::Deletes => deletes::SEEDS,

@@ -417,6 +417,9 @@ impl World {
                 host.install();
             }
             Output::Discard => self.reach("a state that is discarded"),
+            Output::Snapshot | Output::SaveCandidacy | Output::Restart => {
+                unreachable!("nobody is promoted")
+            }
             Output::Read(read) => {
                 let memory = host.core.as_ref().unwrap().reply_memory();
                 let answer = read.run(&host.state, Cost::UNLIMITED, &memory, &|_| ());

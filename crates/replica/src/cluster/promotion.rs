@@ -1,0 +1,149 @@
+//! Ends a cluster with a *last entry*, and begins its successor on the disks of standbys.
+//!
+//! The last entry is a membership that names the [`Successor`]. Nothing is proposed or read behind it, and no node applies
+//! anything beyond it. Like every membership, it is durable on a majority before it commits, in relaxed mode too.
+//!
+//! | Promotion | The successor's log | Its loss |
+//! |---|---|---|
+//! | Planned | Goes on after the last entry, so revisions, watches and the archive do too | None |
+//! | Forced | Begins at the time of day, as that of any [seed](Seed) does | All after the standbys' position |
+//!
+//! Either way its first membership has all its voters, since each holds the whole state before it takes its seat.
+//! `tidemark_core::promotion` decides which standbys may do that.
+
+use serde::{Deserialize, Serialize};
+use tidemark_formats::ClusterVersion;
+use tidemark_log::{Index, Meta, Position, Term};
+use tidemark_mutant::mutant;
+
+use crate::address::is_same_address;
+use crate::node::context::Context;
+use crate::saved::identity::Identity;
+use crate::saved::membership::{Candidate, ClusterConfig, MEMBERS_MAX, Membership, Successor};
+use crate::saved::seed::Seed;
+
+/// The archive may have been out of reach during so many promotions.
+const PREDECESSORS_MAX: usize = 8;
+/// A ballot becomes a term and an index, which must have room to grow.
+const BALLOT_MAX: u64 = 1 << 58;
+/// The longest host name, with a port. The last entry must fit into the identity.
+const TEXT_BYTES_MAX: usize = 259;
+
+/// A successor, and the entry after which it begins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The new cluster.
+    pub successor: Successor,
+    /// The last entry that it has of the old one.
+    pub last: Position,
+    /// Whether that is merely as far as its standbys had got.
+    pub is_forced: bool,
+}
+
+impl Handover {
+    /// The planned one, if this membership is a last entry.
+    pub fn of_last_entry(membership: &Membership) -> Option<Self> {
+        let successor = membership.successor()?.clone();
+        Some(Self { successor, last: membership.position, is_forced: false })
+    }
+
+    /// The successor's first membership, given the last one of the `old` cluster. Every standby computes the same.
+    pub fn first_membership(&self, old: &Membership) -> Option<Membership> {
+        let (seed, cluster) = (Seed::of_state(old, self.last)?, old.cluster?);
+        let Successor { cluster_id, ballot, voters } = self.successor.clone();
+        let mut first = Membership {
+            cluster: Some(ClusterConfig { cluster_id, ..cluster }),
+            version: old.version,
+            members: voters.into_iter().map(Into::into).collect(),
+            ..Membership::default()
+        };
+        if self.is_forced {
+            seed.begin(&mut first, ballot, Term(0));
+        } else {
+            seed.go_on(&mut first);
+        }
+        let earlier = old.succession.predecessors.iter().copied();
+        first.succession.predecessors =
+            [cluster.cluster_id].into_iter().chain(earlier).take(PREDECESSORS_MAX).collect();
+        Some(first)
+    }
+
+    /// What to save in the log of the standby `own`, whose state has applied up to `applied` with this `membership`.
+    /// Its next boot is then that of a voter. There is none unless the state is the one that the successor begins with,
+    /// or is already the successor's.
+    ///
+    /// The disk counts as rebooted, unless the process that stopped for this had taken the pledge to this very successor.
+    /// C votes in the successor, and boots on a snapshot from when it was a standby. It takes its seat again, and
+    /// has forgotten its vote and its entries.
+    pub fn first_meta(
+        &self,
+        own: &Candidate,
+        (applied, membership): (Position, &Membership),
+        is_first_time: bool,
+    ) -> Option<Meta> {
+        let mut identity = Identity::blank(own.name.clone(), own.disk, true);
+        // A planned successor's first leader may have opened its term already.
+        let is_level = if self.is_forced { applied } else { membership.position } == self.last;
+        if membership.cluster_id() == Some(self.successor.cluster_id) {
+            identity.membership = membership.clone();
+        } else {
+            identity.membership = self.first_membership(membership).filter(|_| is_level)?;
+            identity.seed = Seed::of_state(membership, applied).filter(|_| self.is_forced);
+        }
+        identity.has_joined = true;
+        identity.losses = identity.membership.losses.clone();
+        identity.bind_to(&own.peer_address);
+        if !is_first_time {
+            identity.doubt.note_reboot();
+        }
+        // The old cluster may still hold elections, and no position may name two entries.
+        let epoch = identity.membership.cluster?.epoch;
+        let term = Term(self.successor.ballot.saturating_sub(epoch).max(applied.term.0));
+        Some(Meta { term, vote: None, host: identity.encode() })
+    }
+}
+
+/// Why no cluster of this version can be succeeded by that one, if none can.
+pub fn why_unfit(successor: &Successor, version: ClusterVersion) -> Option<String> {
+    let voters = &successor.voters;
+    let is_too_long = |it: &Candidate| {
+        it.name.len().max(it.peer_address.len()).max(it.client_address.len()) > TEXT_BYTES_MAX
+    };
+    let is_alike = |a: &Candidate, b: &Candidate| {
+        a.disk == b.disk || a.name == b.name || is_same_address(&a.peer_address, &b.peer_address)
+    };
+    let mut pairs =
+        (0..voters.len()).flat_map(|at| voters[..at].iter().map(move |it| (it, &voters[at])));
+    if version < ClusterVersion::THIRD {
+        Some("a promotion needs cluster version 12: run `tidemark upgrade finish` first".to_owned())
+    } else if !(1..=MEMBERS_MAX).contains(&voters.len()) || successor.cluster_id == 0 {
+        Some(format!("a cluster has an id, and from 1 to {MEMBERS_MAX} members"))
+    } else if successor.ballot > BALLOT_MAX || voters.iter().any(is_too_long) {
+        Some("the clock is beyond the year 10000, or a name or an address is too long".to_owned())
+    } else {
+        let (one, other) = pairs.find(|(one, other)| is_alike(one, other))?;
+        Some(format!(
+            "{} at {} and {} at {} are one standby, or share a name, a disk or a peer address",
+            one.name, one.peer_address, other.name, other.peer_address
+        ))
+    }
+}
+
+/// Whether this node has a last entry, committed or not. A leader then proposes nothing, and confirms no read.
+///
+/// A proposes its last entry, and the followers commit it among themselves. The successor sells a slot before A has
+/// heard of that. If A served until then, it would show that slot as free, or sell it again.
+pub(crate) fn has_last_entry(cx: &Context) -> bool {
+    let is_last = |it: &Membership| it.successor().is_some() && cx.log().holds(it.position);
+    mutant!(ServeUntilLastEntryCommits => return cx.membership().successor().is_some());
+    cx.membership().successor().is_some() || cx.identity.pending.iter().any(is_last)
+}
+
+/// The index of the last entry, once that has committed. A later leader's entries are applied by nobody.
+///
+/// B is elected just after the last entry, and opens its term. If the old nodes applied that opening, they would give it
+/// to the standbys and to the archive, at an index that the successor has used for another entry.
+pub(crate) fn apply_limit(cx: &Context) -> Option<Index> {
+    mutant!(ApplyBeyondLastEntry => return None);
+    cx.membership().successor().map(|_| cx.membership().position.index)
+}

@@ -1,0 +1,22 @@
+//! Promotions. `handover` runs real replicas through one, and `rivals` runs the real commands against each other.
+
+pub mod handover;
+pub mod rivals;
+
+use tidemark_mutant::Mutant;
+
+/// The scenario that catches this mutant of `Area::Promotions`. The runs of `rivals` catch the others.
+pub fn scenario_test(mutant: Mutant) -> Option<fn()> {
+    Some(match mutant {
+        Mutant::ServeUntilLastEntryCommits => {
+            handover::a_leader_that_has_not_heard_of_the_commit_serves_nothing
+        }
+        Mutant::ApplyBeyondLastEntry => {
+            handover::the_old_cluster_stays_closed_through_elections_and_power_cuts
+        }
+        Mutant::IgnorePromotedSuccessor => {
+            handover::a_forced_successor_names_its_loss_and_stops_the_region_that_returns
+        }
+        _ => return None,
+    })
+}
