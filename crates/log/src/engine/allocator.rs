@@ -47,6 +47,10 @@ const BUSY_ENTRIES: u64 = 100;
 const SHORTENING_PAUSE: Duration = Duration::from_millis(10);
 const SHORTENING_BYTES: u64 = 2 << 20;
 
+/// No zeroes are written while so many bytes of entries wait. The queue is looked at again after the pause.
+const BACKLOG_BYTES: u64 = 8 << 20;
+const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
+
 /// When the allocator wants its next step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum NextStep {
@@ -443,6 +447,11 @@ impl SegmentAllocator {
         let Some(spare) = spare.filter(|_| is_wanted) else {
             return Ok(None);
         };
+        // Whole batches are waiting, so the log needs bandwidth more than it needs short fsyncs.
+        if engine.queued_bytes() > BACKLOG_BYTES {
+            self.fill_policy.note_backlog();
+            return Ok(Some(BACKLOG_PAUSE));
+        }
         let (zeroes, has_turn) = (spare.prepared(), engine.turn.lock().is_now);
         let race = Race { spare: spare.file.id, zeroes, entries, is_awaited, has_turn };
         let now = engine.disk.uptime();

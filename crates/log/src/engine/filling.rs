@@ -6,8 +6,9 @@
 //! are written just faster than the entries, and not at all on a disk that cannot take both.
 //!
 //! Pieces are written one at a time, so a disk's latency limits their rate long before its bandwidth does. Zeroes that
-//! fall behind therefore try larger pieces first, and rest only if those are slow or lose too.
-//! See journal/decisions/091-one-trip-for-each-fsync.md and 422-zeroes-that-keep-up.md.
+//! fall behind therefore try larger pieces first. They rest only if those are slow or lose too, and if not even their
+//! quickest piece shows the bandwidth for both. A machine that is short of cores slows most pieces, but not all.
+//! See journal/decisions/091-one-trip-for-each-fsync.md, 422-zeroes-that-keep-up.md and 521-zeroes-outlast-an-overload.md.
 
 use std::time::Duration;
 
@@ -16,15 +17,18 @@ use crate::format::list::SegmentId;
 /// Zeroes are written in pieces of at least this size, one at a time, which delay a concurrent fsync very little.
 const PIECE_BYTES: u64 = 128 << 10;
 /// Each piece wakes several threads, so a disk that is quick gets fewer and larger ones.
-pub(super) const PIECE_BYTES_MAX: u64 = 512 << 10;
+const QUICK_PIECE_BYTES_MAX: u64 = 512 << 10;
+/// Only zeroes that fall behind use larger ones.
+pub(super) const PIECE_BYTES_MAX: u64 = 2 << 20;
 /// The size is doubled if so many pieces took less than the first time on average, and halved if
 /// they took more than the second. So a disk that is quick but busy keeps to small ones.
 const PIECES_COMPARED: u32 = 16;
 const PIECE_TIMES: (Duration, Duration) = (Duration::from_micros(300), Duration::from_micros(750));
-/// Zeroes that have lost a lap double their pieces, unless one already delays a concurrent fsync by so much.
+/// Zeroes that have lost a lap double their pieces, unless even the quickest delays a concurrent fsync by so much.
 const HASTY_PIECE_TIME_MAX: Duration = Duration::from_micros(1500);
-/// The zeroes and the entries are compared over this many bytes of zeroes.
+/// The zeroes and the entries are compared over at least this many bytes of zeroes, and this many pieces.
 const LAP_BYTES: u64 = 2 << 20;
+const LAP_PIECES: u32 = 4;
 /// One stall of the disk can lose two laps, because the entries that waited are then written at once.
 const LOST_LAPS_MAX: u32 = 3;
 const REST_MIN: Duration = Duration::from_millis(250);
@@ -53,20 +57,28 @@ impl Race {
     }
 }
 
+/// A stretch of the race. It counts only if the zeroes hurried all through it.
+#[derive(Clone, Copy, Debug)]
+struct Lap {
+    start: Race,
+    began: Duration,
+    pieces: u32,
+    /// The time of the quickest of them.
+    quickest: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct FillPolicy {
     pause: Duration,
-    /// Where the present lap began. A lap counts only if the zeroes hurried all through it.
-    lap_start: Option<Race>,
+    lap: Option<Lap>,
     lost_laps: u32,
     rest: Duration,
     /// When the present rest may end.
     resting_until: Option<Duration>,
     doublings: u32,
-    /// The further doublings that the zeroes need in order to keep up, until they are ahead again or rest.
+    /// The further doublings that the zeroes need in order to keep up. They give one back for each lap that they win
+    /// twice over, and all when they are ahead again or rest.
     haste: u32,
-    /// How many pieces this lap has had, and how long they took together.
-    lap_timed: (u32, Duration),
     /// How many pieces of the present size have been timed, and how long they took together.
     timed: (u32, Duration),
 }
@@ -88,15 +100,15 @@ impl FillPolicy {
         let pause_min =
             Duration::from_secs_f64(self.piece_bytes() as f64 / bytes_per_second_max as f64);
         if race.zeroes_are_ahead() {
-            self.lap_start = None;
+            self.lap = None;
             (self.lost_laps, self.haste) = (0, 0);
             let pause_max = if race.is_awaited { PAUSE_MAX_AWAITED } else { PAUSE_MAX };
             self.pause = (self.pause * 2).min(pause_max * (1 << self.doublings)).max(pause_min);
             return Some(self.pause);
         }
-        self.count_lap(race);
+        self.count_lap(race, now);
         if self.lost_laps == LOST_LAPS_MAX {
-            self.lap_start = None;
+            self.lap = None;
             (self.lost_laps, self.haste) = (0, 0);
             self.rest = (self.rest * 4).clamp(REST_MIN, REST_MAX);
             // The members of a cluster lose together. If they tried again together, no majority would be quick.
@@ -114,7 +126,10 @@ impl FillPolicy {
 
     /// Notes how long the disk took for a piece.
     pub fn note_piece(&mut self, time: Duration) {
-        self.lap_timed = (self.lap_timed.0 + 1, self.lap_timed.1 + time);
+        if let Some(lap) = &mut self.lap {
+            lap.pieces += 1;
+            lap.quickest = lap.quickest.min(time);
+        }
         if self.haste > 0 {
             return;
         }
@@ -123,11 +138,16 @@ impl FillPolicy {
             return;
         }
         let mean = std::mem::take(&mut self.timed).1 / PIECES_COMPARED;
-        if mean < PIECE_TIMES.0 && self.piece_bytes() < PIECE_BYTES_MAX {
+        if mean < PIECE_TIMES.0 && self.piece_bytes() < QUICK_PIECE_BYTES_MAX {
             self.doublings += 1;
         } else if mean > PIECE_TIMES.1 {
             self.doublings = self.doublings.saturating_sub(1);
         }
+    }
+
+    /// The zeroes have given way to a backlog of entries, so this lap says nothing of the disk.
+    pub fn note_backlog(&mut self) {
+        self.lap = None;
     }
 
     /// A whole segment was filled in time, so the disk has bandwidth to spare again.
@@ -135,23 +155,27 @@ impl FillPolicy {
         self.rest = Duration::ZERO;
     }
 
-    fn count_lap(&mut self, race: Race) {
-        if let Some(start) = self.lap_start.filter(|start| start.spare == race.spare) {
-            let zeroes = race.zeroes.saturating_sub(start.zeroes);
-            if zeroes < LAP_BYTES {
+    fn count_lap(&mut self, race: Race, now: Duration) {
+        if let Some(lap) = self.lap.filter(|lap| lap.start.spare == race.spare) {
+            let zeroes = race.zeroes.saturating_sub(lap.start.zeroes);
+            if zeroes < LAP_BYTES || lap.pieces < LAP_PIECES {
                 return;
             }
-            let is_lost = race.entries.saturating_sub(start.entries) > zeroes;
-            let (pieces, time) = self.lap_timed;
+            let entries = race.entries.saturating_sub(lap.start.entries);
+            // On a saturated disk, entries that outrun the zeroes have over half of the bandwidth.
+            let entries_time = lap.quickest.mul_f64(entries as f64 / self.piece_bytes() as f64);
+            let has_bandwidth = 2 * entries_time <= now.saturating_sub(lap.began);
+            let (is_lost, is_close) = (entries > zeroes, entries + entries / 4 > zeroes);
             let may_grow =
-                self.piece_bytes() < PIECE_BYTES_MAX && time < HASTY_PIECE_TIME_MAX * pieces;
-            match (is_lost, may_grow) {
-                (false, _) => self.lost_laps = 0,
-                (true, true) => self.haste += 1,
-                (true, false) => self.lost_laps += 1,
+                self.piece_bytes() < PIECE_BYTES_MAX && lap.quickest < HASTY_PIECE_TIME_MAX;
+            if may_grow && (is_lost || (is_close && has_bandwidth)) {
+                self.haste += 1;
+            } else {
+                self.lost_laps = if is_lost && !has_bandwidth { self.lost_laps + 1 } else { 0 };
+                self.haste = self.haste.saturating_sub((zeroes > 2 * entries).into());
             }
         }
-        (self.lap_start, self.lap_timed) = (Some(race), Default::default());
+        self.lap = Some(Lap { start: race, began: now, pieces: 0, quickest: Duration::MAX });
     }
 }
 
@@ -169,6 +193,9 @@ mod tests {
         now: Duration,
         /// What each piece takes besides the time for its bytes.
         latency: Duration,
+        /// What three pieces in four wait for a core besides.
+        core_wait: Duration,
+        pieces: u32,
     }
 
     #[derive(Debug, Default)]
@@ -187,6 +214,8 @@ mod tests {
                 race,
                 now: Duration::ZERO,
                 latency: Duration::ZERO,
+                core_wait: Duration::ZERO,
+                pieces: 0,
             }
         }
 
@@ -200,7 +229,9 @@ mod tests {
                 {
                     let bytes = self.policy.piece_bytes();
                     let seconds = bytes as f64 / 1e6 / (disk_mb_per_s - log_mb_per_s);
-                    let took = self.latency + Duration::from_secs_f64(seconds);
+                    self.pieces += 1;
+                    let core_wait = self.core_wait * u32::from(!self.pieces.is_multiple_of(4));
+                    let took = self.latency + core_wait + Duration::from_secs_f64(seconds);
                     self.policy.note_piece(took);
                     step = pause.max(took);
                     self.race.zeroes += bytes;
@@ -247,6 +278,21 @@ mod tests {
         }
         run.load(1.0, 70.0, 2000.0);
         assert_eq!(run.policy.piece_bytes(), PIECE_BYTES, "small pieces delay an fsync least");
+    }
+
+    #[test]
+    fn a_wide_disk_gets_its_segments_filled_although_the_machine_is_short_of_cores() {
+        let (latency, core_wait) = (Duration::from_micros(200), Duration::from_millis(3));
+        let mut run = Run { latency, core_wait, ..Run::new() };
+        let totals = run.load(10.0, 175.0, 2000.0);
+        assert!(totals.filled_segments > 20 && totals.unfilled_segments == 0, "{totals:?}");
+
+        // Now they cannot keep up. That must not cost a long rest.
+        run.core_wait *= 4;
+        assert!(run.load(10.0, 300.0, 2000.0).unfilled_segments > 20);
+        run.core_wait = core_wait;
+        run.load(0.5, 175.0, 2000.0);
+        assert_eq!(run.load(5.0, 175.0, 2000.0).unfilled_segments, 0);
     }
 
     #[test]
