@@ -201,6 +201,8 @@ the next number.
 | 420 | [Batches are ordered where they lie](decisions/420-batches-are-ordered-where-they-lie.md) | The leader's driver copies no entry, and answers lost claims together. It takes 4.7 µs a write, against a target of 2.5. |
 | 421 | [Forwarded writes are not paced](decisions/421-pacing-forwarded-writes.md) | It saves the nodes no CPU. |
 | 422 | [The zeroes keep up with a surge](decisions/422-zeroes-that-keep-up.md) | A disk's latency had limited them to less than 100,000 writes/s need. |
+| 520 | [The ack mark goes ahead of the next batch](decisions/520-the-ack-mark-goes-ahead.md) | It needs no new format. Direct writes and more flushes in flight gain too little, and even one fsync would miss the target. |
+| 521 | [The zeroes outlast an overload](decisions/521-zeroes-outlast-an-overload.md) | They judge the disk by their quickest piece. The emulated disks had slowed to 25 MB/s on busy cores. |
 | 450 | [Garbage is collected in rounds, past the page cache](decisions/450-collecting-in-rounds.md) | Three times the rate for half the CPU time, and a pace that settles. |
 | 451 | [A cold value opens no file, but still takes three reads](decisions/451-a-cold-value.md) | Six designs for two reads, and what each would cost. `HashKV` has a limit. |
 | 452 | [Upkeep has one piece on its way to the disk](decisions/452-one-piece-at-a-time.md) | Three writers sent a megabyte at once. A rebuild's tail is not the disk's. |

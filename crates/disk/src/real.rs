@@ -9,7 +9,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use crate::{BLOCK, Disk, File, Lock, OpenMode, Stat, platform, waiting};
@@ -26,6 +26,14 @@ pub struct RealDisk;
 struct RealFile {
     file: fs::File,
     direct: bool,
+    /// What the first call of `sync_prefix` has mapped, if it could.
+    prefix: OnceLock<Option<platform::MappedPrefix>>,
+}
+
+impl RealFile {
+    fn new(file: fs::File, direct: bool) -> Self {
+        Self { file, direct, prefix: OnceLock::new() }
+    }
 }
 
 #[derive(Debug)]
@@ -51,7 +59,7 @@ impl Disk for RealDisk {
             match options.clone().custom_flags(flag).open(path) {
                 // This file system has no direct I/O.
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
-                opened => return Ok(Arc::new(RealFile { file: opened?, direct: true })),
+                opened => return Ok(Arc::new(RealFile::new(opened?, true))),
             }
         }
         let file = options.open(path)?;
@@ -59,7 +67,7 @@ impl Disk for RealDisk {
             // Readers ask for as much as they want. The kernel may add megabytes, and hold up a sync.
             platform::disable_read_ahead(&file);
         }
-        Ok(Arc::new(RealFile { file, direct: false }))
+        Ok(Arc::new(RealFile::new(file, false)))
     }
 
     fn stat(&self, path: &Path) -> io::Result<Stat> {
@@ -158,6 +166,11 @@ impl File for RealFile {
 
     fn sync_all(&self) -> io::Result<()> {
         self.file.sync_all()
+    }
+
+    fn sync_prefix(&self, len: usize) -> io::Result<()> {
+        let prefix = self.prefix.get_or_init(|| platform::MappedPrefix::new(&self.file, len));
+        prefix.as_ref().and_then(|prefix| prefix.sync(len)).unwrap_or_else(|| self.sync())
     }
 
     fn set_len(&self, len: u64) -> io::Result<()> {

@@ -60,6 +60,12 @@ pub trait File: Debug + Send + Sync {
     fn sync_all(&self) -> io::Result<()> {
         self.sync()
     }
+    /// Makes the first `len` bytes durable, and need not wait for the others. An error is that of a failed
+    /// [`sync`](Self::sync), and may concern any of the file's bytes.
+    #[track_caller]
+    fn sync_prefix(&self, _len: usize) -> io::Result<()> {
+        self.sync()
+    }
     /// Truncates the file, or extends it with a hole.
     fn set_len(&self, len: u64) -> io::Result<()>;
     /// Extends the file to at least `len` bytes, and reserves the space for all of them. The new

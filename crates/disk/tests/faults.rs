@@ -190,3 +190,32 @@ fn garbling_leaves_noise_or_zeroes_in_a_sector_that_was_being_written() {
     };
     assert_eq!(outcomes(write, look), ["noise", "old or new", "zeroes"].into());
 }
+
+#[test]
+fn a_sync_of_a_prefix_protects_that_prefix_alone() {
+    let write = |disk: &FaultDisk| {
+        let file = durable_file(disk, "/a", &[1; 2 * 4096]);
+        file.write_at(0, &[2; 2 * 4096]).unwrap();
+        file.sync_prefix(4096).unwrap();
+    };
+    let look = |disk: &FaultDisk| {
+        let bytes = disk.read(at("/a")).unwrap();
+        assert_eq!(bytes[..4096], [2; 4096]);
+        bytes[4096]
+    };
+    assert_eq!(outcomes(write, look), [1, 2].into());
+}
+
+#[test]
+fn a_real_file_syncs_prefixes_of_any_length_and_leaves_no_mapping() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("prefixed");
+    let file = RealDisk.open(&path, OpenMode::Create).unwrap();
+    file.write_at(0, &[1; 5000]).unwrap();
+    for len in [8192, 0, 100, 1 << 20] {
+        file.sync_prefix(len).unwrap();
+    }
+    drop(file);
+    assert_eq!(RealDisk.read(&path).unwrap(), [1; 5000]);
+    assert!(!std::fs::read_to_string("/proc/self/maps").unwrap_or_default().contains("prefixed"));
+}

@@ -139,6 +139,11 @@ impl Config {
         (room as usize).saturating_sub(record::HEADER)
     }
 
+    /// Whether the host acknowledges only once the ack mark is on the disk.
+    pub(crate) fn waits_for_two_syncs(&self) -> bool {
+        self.mode == Mode::Strict && self.wait_for_ack_mark
+    }
+
     /// The length of a whole segment file.
     pub(crate) fn file_len(&self) -> u64 {
         crate::format::head::LEN + self.segment_size.next_multiple_of(BLOCK)

@@ -17,7 +17,7 @@ use tidemark_disk::{Disk, File, OpenMode};
 
 use crate::error::{Context, unless_shortage};
 use crate::format::{BLOCK, frame};
-use crate::{Config, Mode, Position, Result, layout};
+use crate::{Config, Position, Result, layout};
 
 const MAGIC: frame::Magic = b"TDMKackd";
 
@@ -39,7 +39,7 @@ impl MarkCopy {
 
     /// Opens the file of a log that wants one, unless it is missing and the disk has no room for it.
     pub fn open(disk: &dyn Disk, config: &Config) -> Result<Option<Self>> {
-        if !(config.copies_ack_mark && config.wait_for_ack_mark && config.mode == Mode::Strict) {
+        if !(config.copies_ack_mark && config.waits_for_two_syncs()) {
             return Ok(None);
         }
         let path = config.dir.join(layout::MARK_COPY);
@@ -54,12 +54,12 @@ impl MarkCopy {
     }
 
     /// Makes `mark` durable. It travels to the disk while `sync_segment` runs.
-    pub fn save_during(
+    pub fn save_during<T>(
         &self,
         epoch: u64,
         mark: Position,
-        sync_segment: impl FnOnce() -> Result<()>,
-    ) -> Result<()> {
+        sync_segment: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
         let mut block = frame::encode(MAGIC, |body| {
             body.put_u64_le(epoch);
             frame::put_position(body, mark);
@@ -67,7 +67,8 @@ impl MarkCopy {
         block.resize(BLOCK as usize, 0);
         self.file.write_at(0, &block).context("write", &self.path)?;
         self.file.start_writeback(0);
-        sync_segment()?;
-        self.file.sync().context("sync", &self.path)
+        let synced = sync_segment()?;
+        self.file.sync().context("sync", &self.path)?;
+        Ok(synced)
     }
 }

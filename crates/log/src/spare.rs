@@ -39,6 +39,18 @@ impl SegmentFile {
         self.handle.sync().context("sync", &self.path)
     }
 
+    /// Makes the two blocks of the ack mark durable, without waiting for any entries.
+    #[track_caller]
+    pub fn sync_marks(&self) -> Result<()> {
+        self.handle.sync_prefix(head::INDEX_OFFSET as usize).context("sync", &self.path)
+    }
+
+    /// Sends all that is written to the disk, and waits for that. It makes nothing durable.
+    pub fn write_back(&self) -> Result<()> {
+        self.handle.start_writeback(0);
+        self.handle.await_writeback().context("sync", &self.path)
+    }
+
     /// Extends the file to `file_len` and reserves its space, unless that would leave less than
     /// another `file_len` free. Returns whether it did. If not, the file keeps its length.
     ///

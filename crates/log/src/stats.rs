@@ -43,6 +43,8 @@ pub struct Stats {
     pub sync_bytes: Histogram,
     /// Syncs for the ack mark alone, which follow the last entries before a pause.
     pub mark_syncs: u64,
+    /// Ack marks that were sent ahead of the next batch, which happens on a disk without a volatile cache.
+    pub marks_ahead: u64,
     /// Pieces that were sent to the disk during a sync, because its bandwidth is short.
     pub writes_ahead: u64,
     /// Segments that were taken into use before they had been written to their full length.

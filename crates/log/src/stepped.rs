@@ -15,7 +15,7 @@ pub enum Step {
     /// Syncs what is due or, if nothing is, all that is written. So it also stands for the
     /// relaxed mode's timer.
     Sync,
-    /// Syncs the ack mark, as happens when no entries follow the last sync.
+    /// Syncs the ack mark alone, as happens when no entries follow the last sync, or when it was sent ahead of them.
     Mark,
     /// Lists, seals, prefix truncations, prepares or deletes a segment.
     Background,

@@ -295,6 +295,7 @@ impl Shared {
         if batch.entries > 0 {
             self.sync_clock.lock().begin(Instant::now());
         }
+        syncer.sync_mark_ahead(&self.engine)?;
         syncer.sync_batch(&self.engine, &batch)?;
         if batch.entries > 0 {
             let now = Instant::now();

@@ -163,6 +163,15 @@ impl Content {
         self.last_write = 0..0;
     }
 
+    /// All later pages stay as unsynced as they were.
+    pub fn sync_prefix(&mut self, len: u64) {
+        let later = self.dirty.split_off(&len.min(self.len).div_ceil(PAGE));
+        for number in std::mem::replace(&mut self.dirty, later).into_keys() {
+            self.durable.set(number, self.cached.get(number));
+        }
+        self.durable_len = self.durable_len.max(len.min(self.len));
+    }
+
     /// As Linux does: some pages reach the medium, and all of them count as clean.
     pub fn fail_sync(&mut self, rng: &mut Rng) {
         let none = rng.bool();

@@ -150,6 +150,20 @@ impl Handle {
         Ok(state)
     }
 
+    #[track_caller]
+    fn sync_with(&self, sync: impl FnOnce(&mut Content)) -> io::Result<()> {
+        let state = &mut *self.looking()?;
+        state.begin_change()?;
+        if let Err(error) = state.inject(Fault::Sync) {
+            state.tree.content(self.inode)?.fail_sync(&mut state.rng);
+            return Err(error);
+        }
+        if state.keeps_sync(Location::caller(), &self.path) {
+            sync(state.tree.content(self.inode)?);
+        }
+        Ok(())
+    }
+
     fn is_direct(&self) -> bool {
         matches!(self.mode, OpenMode::ReadDirect | OpenMode::WriteDirect)
     }
@@ -187,16 +201,11 @@ impl File for Handle {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let state = &mut *self.looking()?;
-        state.begin_change()?;
-        if let Err(error) = state.inject(Fault::Sync) {
-            state.tree.content(self.inode)?.fail_sync(&mut state.rng);
-            return Err(error);
-        }
-        if state.keeps_sync(Location::caller(), &self.path) {
-            state.tree.content(self.inode)?.sync();
-        }
-        Ok(())
+        self.sync_with(Content::sync)
+    }
+
+    fn sync_prefix(&self, len: usize) -> io::Result<()> {
+        self.sync_with(|content| content.sync_prefix(len as u64))
     }
 
     fn set_len(&self, len: u64) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::io::IoSliceMut;
 use std::num::NonZeroU64;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::Path;
-use std::{fs, io};
+use std::{fs, io, ptr};
 
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom};
 use rustix::io::{ReadWriteFlags, retry_on_intr};
@@ -69,6 +69,42 @@ pub(crate) fn await_writeback(file: &fs::File) -> io::Result<()> {
         Ok(())
     } else {
         Err(error)
+    }
+}
+
+/// A mapping of a file's first bytes, which is never read or written. It exists because `msync` is Linux's only system
+/// call for an `fdatasync` of a range.
+#[derive(Debug)]
+pub(crate) struct MappedPrefix {
+    address: usize,
+    len: usize,
+}
+
+#[expect(unsafe_code, reason = "rustix has no safe form of these system calls")]
+impl MappedPrefix {
+    /// It fails on a file system without shared mappings, and for a descriptor that cannot write, whose `msync` would
+    /// do nothing.
+    pub fn new(file: &fs::File, len: usize) -> Option<Self> {
+        let (access, fd) = (libc::PROT_READ | libc::PROT_WRITE, file.as_raw_fd());
+        // SAFETY: The kernel chooses an address that nothing uses, and no reference to that memory is ever made.
+        let address = unsafe { libc::mmap(ptr::null_mut(), len, access, libc::MAP_SHARED, fd, 0) };
+        (address != libc::MAP_FAILED).then(|| Self { address: address.expose_provenance(), len })
+    }
+
+    /// Returns `None` if it does not cover so many bytes.
+    pub fn sync(&self, len: usize) -> Option<io::Result<()>> {
+        let address = ptr::with_exposed_provenance_mut(self.address);
+        // SAFETY: The range lies within our own mapping.
+        let status = (len <= self.len).then(|| unsafe { libc::msync(address, len, libc::MS_SYNC) });
+        Some(if status? == 0 { Ok(()) } else { Err(io::Error::last_os_error()) })
+    }
+}
+
+#[expect(unsafe_code, reason = "rustix has no safe form of this system call")]
+impl Drop for MappedPrefix {
+    fn drop(&mut self) {
+        // SAFETY: This is our own mapping, and nothing refers to it.
+        unsafe { libc::munmap(ptr::with_exposed_provenance_mut(self.address), self.len) };
     }
 }
 

@@ -39,6 +39,20 @@ pub(crate) fn await_writeback(_file: &fs::File) -> io::Result<()> {
     Ok(())
 }
 
+/// There is none, because `msync` does not empty the drive's cache here.
+#[derive(Debug)]
+pub(crate) enum MappedPrefix {}
+
+impl MappedPrefix {
+    pub fn new(_file: &fs::File, _len: usize) -> Option<Self> {
+        None
+    }
+
+    pub fn sync(&self, _len: usize) -> Option<io::Result<()>> {
+        match *self {}
+    }
+}
+
 pub(crate) fn allocate(_file: &fs::File, _len: u64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }

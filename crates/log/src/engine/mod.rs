@@ -9,6 +9,7 @@
 
 mod allocator;
 mod filling;
+mod flush_cost;
 mod order;
 mod queue;
 mod shortage;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use crate::format::record;
 use crate::op::Ballot;
-use crate::{Config, Entry, Error, Index, Op, Result, Terms, Ticket};
+use crate::{Config, Entry, Error, Index, Op, Position, Result, Terms, Ticket};
 
 #[derive(Debug)]
 pub(super) struct Queue {
@@ -39,6 +39,11 @@ impl Queued {
             Op::TruncatePrefix { through, retain_bytes } => Some((through, retain_bytes)),
             _ => None,
         }
+    }
+
+    pub fn last_entry(&self) -> Option<Position> {
+        let Op::Append(entries) = &self.op else { return None };
+        entries.last().map(Entry::position)
     }
 
     fn is_barrier(&self) -> bool {

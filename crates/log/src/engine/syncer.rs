@@ -9,10 +9,19 @@
 //! to the last batch would look like a write that a power loss had interrupted. After their own
 //! fsync they are reported as synced. That fsync also records the *intent*, which is the last entry
 //! that it was meant to cover.
+//!
+//! Where [flushes are free](super::flush_cost), the block with the ack mark is *sent ahead*: it leaves for the disk before the
+//! next batch is even encoded, and is synced by itself while that batch is on its way. The same blocks are written
+//! as otherwise. A power loss could always keep the mark's block without the batch, so the open meets nothing new.
+//!
+//! Either way, **a block is written only once all that the other block intends is synced**, because the open
+//! takes that intent for the ack mark if a power loss tears the write.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Engine;
+use super::flush_cost::{FlushCost, SyncTimes};
 use crate::format::head::{self, MarkBlock};
 use crate::spare::SegmentFile;
 use crate::{Index, Mode, Notice, Position, Result, Ticket};
@@ -40,6 +49,19 @@ impl Batch {
         }
     }
 
+    /// Syncs its files. That is timed if it is known when the first block `left` for the disk.
+    fn sync(&self, engine: &Engine, left: Option<Duration>) -> Result<Option<SyncTimes>> {
+        if left.is_some() {
+            self.files.iter().try_for_each(|file| file.write_back())?;
+        }
+        let way = left.map(|left| (left, engine.disk.uptime()));
+        self.files.iter().try_for_each(|file| file.sync())?;
+        Ok(way.map(|(left, arrived)| SyncTimes {
+            writeback: arrived.saturating_sub(left),
+            flush: engine.disk.uptime().saturating_sub(arrived),
+        }))
+    }
+
     pub fn absorb(&mut self, later: &Self) {
         later.files.iter().for_each(|file| self.add_file(file));
         (self.last, self.ticket) = (later.last, later.ticket);
@@ -58,6 +80,14 @@ pub(crate) struct Advice {
     pub skips_mark_copy: bool,
 }
 
+/// A block that was sent ahead of entries which are not synced yet.
+#[derive(Debug)]
+struct SentAhead {
+    intent: Position,
+    /// The disk's uptime then.
+    at: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Syncer {
     /// The segment with the last durable entry, while it is open.
@@ -74,9 +104,46 @@ pub(crate) struct Syncer {
     is_urgent: bool,
     /// The host has asked for a sync, and neither block has its commit.
     owes_commit: bool,
+    sent_ahead: Option<SentAhead>,
+    flush_cost: FlushCost,
 }
 
 impl Syncer {
+    /// Sends the ack mark ahead of a batch that ends with `last`, if anything waits for the mark. All earlier batches
+    /// must have been synced, and this one must go wholly into `file`.
+    pub(super) fn send_mark_ahead(
+        &mut self,
+        engine: &Engine,
+        file: &SegmentFile,
+        last: Position,
+    ) -> Result<()> {
+        let is_marked = self.marked.as_ref().is_some_and(|marked| marked.id == file.id);
+        if !(is_marked && self.unmarked.is_some() && self.flush_cost.is_free()) {
+            return Ok(());
+        }
+        engine.guarded(|| {
+            self.write_mark(engine, file, last)?;
+            self.sent_ahead = Some(SentAhead { intent: last, at: engine.disk.uptime() });
+            file.handle.start_writeback(0);
+            engine.stats.lock().marks_ahead += 1;
+            Ok(())
+        })
+    }
+
+    /// Syncs an ack mark that was sent ahead, and reports the operations that waited for it.
+    pub fn sync_mark_ahead(&mut self, engine: &Engine) -> Result<()> {
+        let is_awaited = self.sent_ahead.is_some() && self.unmarked.is_some();
+        let Some(file) = self.marked.clone().filter(|_| is_awaited) else { return Ok(()) };
+        engine.guarded(|| {
+            self.copy_mark_during(engine, || {
+                file.handle.start_writeback(head::LEN);
+                file.sync_marks()
+            })?;
+            self.report_marked(engine);
+            Ok(())
+        })
+    }
+
     /// Syncs what was handed over.
     pub fn sync(&mut self, engine: &Engine) -> Result<()> {
         // Another thread may have taken it, and failed.
@@ -123,6 +190,9 @@ impl Syncer {
     /// the same entry as its intent. If the current block is damaged, recovery takes that intent as
     /// the ack mark, so either block alone shows how far the log had reached.
     pub fn mark_is_stale(&self) -> bool {
+        if self.sent_ahead.is_some() {
+            return self.unmarked.is_some();
+        }
         let is_behind = self.blocks.iter().all(|block| block.mark != self.durable);
         self.marked.is_some() && (is_behind || self.owes_commit)
     }
@@ -135,6 +205,9 @@ impl Syncer {
 
     /// Brings the older block up to date, with a sync of its own.
     pub fn sync_mark(&mut self, engine: &Engine) -> Result<()> {
+        if self.sent_ahead.is_some() {
+            return self.sync_mark_ahead(engine);
+        }
         let Some(file) = self.marked.clone().filter(|_| self.mark_is_stale()) else {
             return Ok(());
         };
@@ -158,7 +231,7 @@ impl Syncer {
 
     /// The segment is about to be sealed, and the list will carry the ack mark.
     pub(super) fn forget_segment(&mut self) {
-        *self = Self::default();
+        *self = Self { flush_cost: std::mem::take(&mut self.flush_cost), ..Self::default() };
     }
 
     fn sync_entries(
@@ -167,14 +240,25 @@ impl Syncer {
         batch: &Batch,
         newest: &Arc<SegmentFile>,
     ) -> Result<()> {
+        // Later batches have joined the one that the mark was sent ahead of. They need a block of their own.
+        if let Some(sent) = self.sent_ahead.take_if(|sent| sent.intent != batch.last) {
+            self.marked.as_ref().expect("a mark was sent to it").sync()?;
+            self.durable = sent.intent;
+        }
         if self.marked.as_ref().is_none_or(|marked| marked.id != newest.id) {
             self.marked = Some(newest.clone());
             self.blocks = Default::default();
             self.older = 0;
         }
         assert!(batch.last.index > self.durable.index, "a synced entry is never written again");
-        self.write_mark(engine, newest, batch.last)?;
-        self.copy_mark_during(engine, || batch.files.iter().try_for_each(|file| file.sync()))?;
+        let sent_at = self.sent_ahead.take().map(|sent| sent.at);
+        if sent_at.is_none() {
+            self.write_mark(engine, newest, batch.last)?;
+        }
+        let is_timed = engine.config.waits_for_two_syncs() && self.flush_cost.wants_timing();
+        let left = is_timed.then(|| sent_at.unwrap_or_else(|| engine.disk.uptime()));
+        let times = self.copy_mark_during(engine, || batch.sync(engine, left))?;
+        self.flush_cost.note(times);
         self.durable = batch.last;
         if engine.config.mode == Mode::Strict {
             engine.runtime.lock().set_mark(batch.last)?;
@@ -190,7 +274,7 @@ impl Syncer {
     }
 
     /// Runs `sync`, and saves the copy of the ack mark if any operation waits for that mark.
-    fn copy_mark_during(&self, engine: &Engine, sync: impl FnOnce() -> Result<()>) -> Result<()> {
+    fn copy_mark_during<T>(&self, engine: &Engine, sync: impl FnOnce() -> Result<T>) -> Result<T> {
         let is_needed = self.unmarked.is_some() && !engine.advice.lock().skips_mark_copy;
         let Some(copy) = engine.mark_copy.as_ref().filter(|_| is_needed) else {
             return sync();
@@ -202,6 +286,11 @@ impl Syncer {
     /// Writes the ack mark to the older block only, so that a torn write leaves the newer one
     /// intact.
     fn write_mark(&mut self, engine: &Engine, file: &SegmentFile, intent: Position) -> Result<()> {
+        let other_intent = self.blocks[1 - self.older].intent;
+        assert!(
+            other_intent.index <= self.durable.index,
+            "the other block intends only what is synced"
+        );
         let commit = engine.advice.lock().commit;
         let (older, block) = (self.older, MarkBlock { mark: self.durable, intent, commit });
         self.owes_commit = false;

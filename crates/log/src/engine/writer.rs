@@ -124,6 +124,7 @@ impl Writer {
             engine.catalog.lock().prefix_truncation = truncation;
         }
         self.leave_tail_early(engine, bytes)?;
+        self.send_mark_ahead(engine, ops, bytes)?;
         let mut is_urgent = false;
         for queued in ops {
             match &queued.op {
@@ -156,6 +157,20 @@ impl Writer {
             || batch.bytes >= config.unsynced_bytes_max / 2
         {
             self.hand_over(engine);
+        }
+        Ok(())
+    }
+
+    /// Lets the ack mark travel while these operations are encoded, if they fit the tail and no sync is due or under way.
+    fn send_mark_ahead(&self, engine: &Engine, ops: &[Queued], bytes: u64) -> Result<()> {
+        if engine.config.waits_for_two_syncs()
+            && let Some(last) = ops.iter().rev().find_map(Queued::last_entry)
+            && let Some(tail) = self.tail.as_ref().filter(|tail| bytes <= tail.room())
+            && let Some(mut syncer) = engine.syncer.try_lock()
+            && !engine.has_handed_over()
+        {
+            assert!(self.unsynced.is_none(), "a strict log hands over every batch");
+            syncer.send_mark_ahead(engine, &tail.open.file, last)?;
         }
         Ok(())
     }

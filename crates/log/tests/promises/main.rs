@@ -8,6 +8,7 @@ mod damage;
 mod hostile;
 mod kill;
 mod last_write;
+mod mark_ahead;
 mod refusals;
 mod reservations;
 mod rig;
