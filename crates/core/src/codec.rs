@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tidemark_kv::{EncodedResponse, Records, Refusal, Request, ResponseRef};
+use tidemark_kv::{EncodedResponse, Records, Request, ResponseRef};
 use tidemark_log::Term;
 use tidemark_replica::wire::{
     Carries, Change, Electorate, Membership, MessageHeader, ReadBounds, Sample, WireEntry,
@@ -61,6 +61,7 @@ enum Header {
     StillWaiting { id: u64 },
     StillWorking { id: u64 },
     EarlyAnswers { once: Sample },
+    Refused { refusals: Vec<(u64, u8)>, committed: Sample },
 }
 
 /// The failures that a leader can give. As in [`Header`], new variants go last.
@@ -147,6 +148,9 @@ impl PeerMessage {
                 allowance: Allowance::default(),
             },
             Self::Written { hash, .. } => Header::Written { hash },
+            Self::Refused { ref refusals, committed } => {
+                Header::Refused { refusals: refusals.clone(), committed: Sample::pack(&committed) }
+            }
             Self::Ping(message) => Header::Ping(message),
             Self::StillWaiting { id } => Header::StillWaiting { id },
             Self::StillWorking { id } => Header::StillWorking { id },
@@ -190,12 +194,7 @@ impl PeerMessage {
         bytes.advance(bytes.len() - rest.len());
         Ok(match header {
             Header::Replica(header) => {
-                let next_entry = || {
-                    bytes
-                        .has_remaining()
-                        .then(|| take_entry(&mut bytes).ok_or(WireError("short entry")))
-                };
-                Self::Replica(Message::from_parts(header, std::iter::from_fn(next_entry))?)
+                Self::Replica(Message::from_parts(header, entries_in(bytes))?)
             }
             Header::Request { id, term, allowance, .. } if !is_from_member => {
                 let nobody = DiskId(0);
@@ -278,6 +277,9 @@ impl PeerMessage {
                 replies: Replies::parse(bytes).ok_or(WireError("bad replies"))?,
                 once: once.unpack(),
             },
+            Header::Refused { refusals, committed } => {
+                Self::Refused { refusals, committed: committed.unpack() }
+            }
             Header::NotLeader { id } => Self::NotLeader { id },
             Header::ReadIndexRequest { id, to, electorate } => {
                 Self::ReadIndexRequest { id, to, electorate: electorate.unpack() }
@@ -287,6 +289,12 @@ impl PeerMessage {
             }
         })
     }
+}
+
+fn entries_in(mut bytes: Bytes) -> impl Iterator<Item = Result<WireEntry, WireError>> {
+    std::iter::from_fn(move || {
+        bytes.has_remaining().then(|| take_entry(&mut bytes).ok_or(WireError("short entry")))
+    })
 }
 
 /// Removes an entry from the front of `bytes`, without copying its payload.
@@ -313,14 +321,7 @@ impl WireFailure {
 
     fn into_failure(self) -> Failure {
         match self {
-            Self::Refused(byte) => Refusal::from_byte(byte).map_or_else(
-                || {
-                    Failure::Rejected(format!(
-                        "the leader refused it for reason {byte}, which this version does not know"
-                    ))
-                },
-                Failure::Refused,
-            ),
+            Self::Refused(byte) => Failure::of_refusal(byte),
             Self::ReplyTooLarge(bytes) => Failure::ReplyTooLarge(bytes as usize),
             Self::Overloaded => Failure::Overloaded,
             Self::Unavailable(why) => Failure::Unavailable(why),
@@ -397,6 +398,7 @@ mod tests {
             (&[15, 4, 9], "Bid { priority: 9 }"),
             (&[18, 5, 12, 3, 4, 1, 5, b'a'], "count: 1, first: Index(6)"),
             (&[&[21, 3, 4, 1, 5][..], &[0; 40]].concat(), "count: 2"),
+            (&[22, 2, 5, 1, 6, 9, 3, 4, 1, 5], "refusals: [(5, 1), (6, 9)]"),
             (&[16, 5, 6, 7, 8, 1, 0, 0, 0, 1, b'a', 0, 0, 0, 0, 0], "count: 2"),
             (
                 &[17, 1, 9, 5, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, b'a'],

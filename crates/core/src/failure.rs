@@ -69,6 +69,16 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// The refusal that a leader has sent as this byte.
+    pub(crate) fn of_refusal(byte: u8) -> Self {
+        let unknown = || {
+            Self::Rejected(format!(
+                "the leader refused it for reason {byte}, which this version does not know"
+            ))
+        };
+        Refusal::from_byte(byte).map_or_else(unknown, Self::Refused)
+    }
+
     /// Why a call finds no room. Without a leader the node is full of calls that wait for one, and the
     /// client should try another member instead of slowing down.
     pub fn no_room(has_leader: bool) -> Self {

@@ -48,6 +48,9 @@ pub enum PeerMessage {
     Answer { id: u64, answer: Answer, hash: Option<u64> },
     /// The leader answers writes of one batch, whose revisions have committed. `hash` is that of the entry at the last.
     Written { replies: Replies, hash: Option<u64> },
+    /// The leader refuses writes of one batch, each by its id and [the byte of its reason](tidemark_kv::Refusal::to_byte). None
+    /// of them has seen an entry after `committed`. This needs cluster version 12.
+    Refused { refusals: Vec<(u64, u8)>, committed: Sample },
     /// The leader answers writes that changed nothing. That is true only once this entry has committed. Before cluster
     /// version 12, a message has one reply.
     EarlyAnswers { replies: Replies, once: Sample },
@@ -99,7 +102,13 @@ impl PeerMessage {
 
     /// Whether it gives the outcome of any forwarded call.
     pub fn is_answer(&self) -> bool {
-        matches!(self, Self::Answer { .. } | Self::Written { .. } | Self::EarlyAnswers { .. })
+        matches!(
+            self,
+            Self::Answer { .. }
+                | Self::Written { .. }
+                | Self::Refused { .. }
+                | Self::EarlyAnswers { .. }
+        )
     }
 
     /// About how much memory it holds.
@@ -113,6 +122,7 @@ impl PeerMessage {
                 Self::Written { replies, .. } | Self::EarlyAnswers { replies, .. } => {
                     replies.as_bytes().len()
                 }
+                Self::Refused { refusals, .. } => size_of_val(&refusals[..]),
                 Self::Part { bytes, .. } => bytes.len(),
                 _ => 0,
             }

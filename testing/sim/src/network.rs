@@ -43,6 +43,7 @@ impl Connection {
             }
             PeerMessage::Answer { .. }
             | PeerMessage::Written { .. }
+            | PeerMessage::Refused { .. }
             | PeerMessage::ReadIndexRequest { .. }
             | PeerMessage::ReadIndexResponse { .. } => true,
             _ => false,

@@ -55,7 +55,7 @@ variants! {
     Change { Add, Promote, Remove, FinishUpgrade, Move, HandOver }
     PeerMessage {
         Replica, Ping, Forward, Unreadable, Cancel, Part, NextPart, Answer, Written, NotLeader,
-        StillWaiting, StillWorking, EarlyAnswers, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
+        StillWaiting, StillWorking, Refused, EarlyAnswers, Fence, Fenced, ReadIndexRequest, ReadIndexResponse,
     }
     PingMessage { Ping, Pong, Challenge, Offer, Bid }
     MessageKind {

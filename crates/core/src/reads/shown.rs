@@ -1,7 +1,7 @@
 //! Tracks how late a state other nodes' answers have shown to this node's clients.
 //!
 //! A reply names its revision. A refusal, such as "key not found", shows a state too, but names none.
-//! So after a refusal this node asks the leader for its commit index, which is at least as late.
+//! The leader's commit index is at least as late. That comes with the refusals of a batch, and after any other this node asks for it.
 
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -36,6 +36,12 @@ impl ShownByPeers {
             }
             Err(_) => {}
         }
+    }
+
+    /// Takes the commit index that has come with some refusals.
+    pub fn note_refusals_within(&mut self, committed: Index) {
+        mutant!(ForgetRefusedBatch => return);
+        self.revision = self.revision.max(committed);
     }
 
     /// A revision beyond which no answer has shown anything, if one is known.

@@ -7,8 +7,10 @@ use tidemark_replica::{DiskId, Name, ReadBounds, Replica, Sample};
 
 use super::{FORWARDS_EXPECTED_TICKS, Router};
 use crate::call::{Answer, Call, Operation, Origin, Reply};
+use crate::failure::Failure;
 use crate::forwarding::FORWARDED_TICKS_MAX;
 use crate::message::PeerMessage;
+use crate::replies::Replies;
 use crate::reply_memory::Reservation;
 use crate::writes::{Batch, Forwarded};
 
@@ -69,16 +71,10 @@ impl Router {
                 }
             }
             PeerMessage::Written { replies, hash } => {
-                // Most have been answered from their receipts, unless this node lags.
-                for (id, reply) in replies.iter() {
-                    if self.forwards.is_open(id)
-                        && let reply = Reply::Encoded(reply.to_encoded(), Reservation::default())
-                        && let Some(position) = self.take_answer(from, id, Ok(reply))
-                        && position.index == replies.last()
-                    {
-                        self.learn_commit(replica, Sample { position, hash });
-                    }
-                }
+                self.take_written(replica, from, &replies, hash);
+            }
+            PeerMessage::Refused { refusals, committed } => {
+                self.take_refusals(replica, from, &refusals, committed);
             }
             PeerMessage::EarlyAnswers { replies, once } => {
                 self.hold_early_answers(from, replies, once);
@@ -146,6 +142,48 @@ impl Router {
         self.past_reads.note_answered_by(&origin, from);
         self.answer(origin, answer);
         committed
+    }
+
+    /// Most of these writes have been answered from their receipts, unless this node lags.
+    fn take_written(
+        &mut self,
+        replica: &mut Replica,
+        from: &Name,
+        replies: &Replies,
+        hash: Option<u64>,
+    ) {
+        for (id, reply) in replies.iter() {
+            if self.forwards.is_open(id)
+                && let reply = Reply::Encoded(reply.to_encoded(), Reservation::default())
+                && let Some(position) = self.take_answer(from, id, Ok(reply))
+                && position.index == replies.last()
+            {
+                self.learn_commit(replica, Sample { position, hash });
+            }
+        }
+    }
+
+    /// Passes on refusals, none of which shows a later state than that at `committed`.
+    fn take_refusals(
+        &mut self,
+        replica: &mut Replica,
+        from: &Name,
+        refusals: &[(u64, u8)],
+        committed: Sample,
+    ) {
+        let mut is_awaited = false;
+        for &(id, reason) in refusals {
+            if let Some((origin, answer, _)) =
+                self.forwards.finish(from, id, Err(Failure::of_refusal(reason)))
+            {
+                self.answer(origin, answer);
+                is_awaited = true;
+            }
+        }
+        if is_awaited {
+            self.shown_by_peers.note_refusals_within(committed.position.index);
+            self.learn_commit(replica, committed);
+        }
     }
 
     pub fn handle_connected(&mut self, replica: &mut Replica, peer: &Name) {

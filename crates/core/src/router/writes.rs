@@ -2,11 +2,12 @@
 
 use tidemark_kv::{Command, Draft, Prefetched, Request, ResponseRef};
 use tidemark_log::Index;
-use tidemark_replica::{ELECTION_TICKS, Replica, Sample};
+use tidemark_replica::{ClusterVersion, ELECTION_TICKS, Replica, Sample};
 
 use super::{Router, context_of, has_handed_over};
 use crate::admin;
 use crate::call::{CALL_TICKS_MAX, Call, Operation};
+use crate::failure::Failure;
 use crate::first_version::serves_nothing;
 use crate::message::PeerMessage;
 use crate::output::Output;
@@ -17,6 +18,11 @@ use crate::writes::{
     self, Batch, Decided, Decision, Drafting, Evaluation, Forwarded, Ordering, Owners, Part,
     Unchanged,
 };
+
+fn last_committed(replica: &Replica) -> Sample {
+    let position = replica.committed();
+    Sample { position, hash: replica.hash_at(position.index) }
+}
 
 impl Router {
     /// Queues the writes together, if [`Self::route`] would queue each of them. Otherwise it routes each.
@@ -182,7 +188,7 @@ impl Router {
             }
         }
         while let Some((name, through)) = self.fences.pop_answerable(committed.index) {
-            let cutoff = Sample { position: committed, hash: replica.hash_at(committed.index) };
+            let cutoff = last_committed(replica);
             self.outbox.send(name, PeerMessage::Fenced { through, cutoff });
         }
         self.order_ready(replica);
@@ -205,9 +211,24 @@ impl Router {
 
     /// Answers writes that changed nothing, now that their answers are known to be true.
     pub(super) fn answer_unchanged(&mut self, replica: &Replica, unchanged: Unchanged) {
-        let Unchanged { writes: Part { batch, .. }, replies, others, .. } = unchanged;
+        let Unchanged { writes: Part { batch, .. }, replies, mut others, .. } = unchanged;
         if let Some(replies) = replies {
             self.answer_all(replica, Owners::of(&batch), replies);
+        }
+        if let Batch::Forwarded(writes) = &*batch
+            && replica.identity().membership.version >= ClusterVersion::THIRD
+        {
+            let mut refusals = Vec::new();
+            others.retain(|(number, answer)| {
+                let Err(Failure::Refused(refusal)) = answer else { return true };
+                refusals.push((writes.id_of(*number), refusal.to_byte()));
+                false
+            });
+            if !refusals.is_empty() {
+                let committed = last_committed(replica);
+                self.outbox
+                    .send(writes.sender.clone(), PeerMessage::Refused { refusals, committed });
+            }
         }
         for (number, answer) in others {
             self.answer(batch.origin(number), answer);

@@ -9,6 +9,8 @@ macro_rules! calls {
             ForgetLeadersAnswers,
             /// A serializable read ignores what the refusals of other nodes have shown.
             ForgetRefusals,
+            /// It ignores the commit index that has come with the refusals of a batch.
+            ForgetRefusedBatch,
             /// The leader serves a forwarded serializable read without asking a majority.
             ForwardedReadMayBeStale,
             /// A leader with a slow link or too little CPU goes on leading.

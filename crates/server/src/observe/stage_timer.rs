@@ -98,6 +98,11 @@ impl StageTimer {
                 let Some(id) = self.forward.map(|(id, _)| id).filter(is_timed) else { return };
                 (&mut self.forward, id, Stage::Forward)
             }
+            PeerMessage::Refused { ref refusals, .. } => {
+                let is_timed = |id: &u64| refusals.iter().any(|(refused, _)| refused == id);
+                let Some(id) = self.forward.map(|(id, _)| id).filter(is_timed) else { return };
+                (&mut self.forward, id, Stage::Forward)
+            }
             PeerMessage::Ping(PingMessage::Pong { sent }) => {
                 if let Some(epoch) = self.ping_epoch {
                     self.metrics.round_trip(from, (now - epoch).saturating_sub(sent));

@@ -5,7 +5,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tidemark_core::{Operation, PeerMessage, Reply};
-use tidemark_kv::Refusal;
+use tidemark_etcd::pb::request_op::Request::RequestRange;
+use tidemark_etcd::pb::{RangeRequest, RequestOp};
+use tidemark_kv::{Refusal, Request};
 use tidemark_log::Mode::{Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{MessageKind, Pledge, Replica};
@@ -238,23 +240,60 @@ fn while_writes_flow_a_commit_costs_no_message_of_its_own() {
     });
 }
 
+/// Renews a key that is gone, which the leader refuses. With a range in it, the write travels in no batch.
+fn renew_in_vain(world: &mut World, machine: usize, has_range: bool) -> Checked {
+    let id = world.calls.next_id();
+    let Request::Txn(mut txn) = world.clients.draw_request(RequestKind::Renew, id, &mut world.rng)
+    else {
+        unreachable!("that is its kind")
+    };
+    let all = RangeRequest { key: "a".into(), range_end: "{".into(), ..RangeRequest::default() };
+    txn.success.extend(has_range.then_some(RequestOp { request: Some(RequestRange(all)) }));
+    let renewal = world.call(machine, Operation::Kv(Request::Txn(txn).into()));
+    assert_eq!(world.answer_to(renewal)?.err(), Some(Refusal::KeyNotFound.into()));
+    Ok(())
+}
+
+fn look_after_refusal(world: &mut World, has_range: bool) -> Checked {
+    let [leader, follower, _] = world.come_to_rest()?;
+    world.network.drop_if(move |_, to, message| to == follower && is_append(message));
+    let release = world.request(leader, RequestKind::Release);
+    assert!(world.answer_to(release)?.is_ok());
+    let released = world.history.last_committed().index;
+    renew_in_vain(world, follower, has_range)?;
+
+    let read = world.request(follower, RequestKind::LookLocally);
+    world.run_for(TICK)?;
+    world.network.remove_filter();
+    let shown = world.answer_to(read)?.ok().and_then(|reply| reply.revision());
+    require!(shown >= Some(released), Linearizability, "it shows {shown:?}, not {released}");
+    Ok(())
+}
+
 #[test]
 pub fn a_follower_that_has_said_that_a_key_is_gone_does_not_show_it() {
     let plan = Plan { keys: 1, ..Plan::plain(Strict, 3) };
-    catches(Mutant::ForgetRefusals, Promise::Linearizability, &plan, |world| {
+    let [alone, batched]: [Scenario; 2] =
+        [|world| look_after_refusal(world, true), |world| look_after_refusal(world, false)];
+    catches(Mutant::ForgetRefusals, Promise::Linearizability, &plan, alone);
+    catches(Mutant::ForgetRefusedBatch, Promise::Linearizability, &plan, batched);
+}
+
+/// Once a capacity is sold out, a follower passes on refusals without a pause.
+#[test]
+fn after_a_plain_write_is_refused_a_follower_reads_without_asking_the_leader() {
+    heals(&Plan { keys: 1, ..Plan::plain(Strict, 3) }, |world| {
         let [leader, follower, _] = world.come_to_rest()?;
-        world.network.drop_if(move |_, to, message| to == follower && is_append(message));
         let release = world.request(leader, RequestKind::Release);
         assert!(world.answer_to(release)?.is_ok());
-        let released = world.history.last_committed().index;
-        let renewal = world.request(follower, RequestKind::Renew);
-        assert_eq!(world.answer_to(renewal)?.err(), Some(Refusal::KeyNotFound.into()));
-
+        world.network.drop_if(|_, _, message| {
+            assert!(!matches!(message, PeerMessage::ReadIndexRequest { .. }), "it has asked");
+            false
+        });
+        renew_in_vain(world, follower, false)?;
         let read = world.request(follower, RequestKind::LookLocally);
-        world.run_for(TICK)?;
+        assert!(world.answer_to(read)?.is_ok());
         world.network.remove_filter();
-        let shown = world.answer_to(read)?.ok().and_then(|reply| reply.revision());
-        require!(shown >= Some(released), Linearizability, "it shows {shown:?}, not {released}");
         Ok(())
     });
 }

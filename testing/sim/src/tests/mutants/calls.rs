@@ -6,7 +6,7 @@ use crate::tests::{batches, new_disks, outcomes, overload, reads, senders, slow_
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
-        Mutant::ForgetRefusals => {
+        Mutant::ForgetRefusals | Mutant::ForgetRefusedBatch => {
             reads::a_follower_that_has_said_that_a_key_is_gone_does_not_show_it
         }
         Mutant::AnswerRunEarly => {
