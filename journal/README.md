@@ -227,6 +227,10 @@ the next number.
 | 440 | [The load has surges, hot keys, lost claims and sales of any size](decisions/440-loads-of-any-shape.md) | Each unit of a capacity is checked. |
 | 441 | [A stream carries many requests in a message](decisions/441-the-batched-stream.md) | It saves a fifth to a third of the CPU time, and misses 200,000 writes/s. The leader is not the best node at the peak. |
 | 442 | [`Add` fails the whole request when it is out of bounds](decisions/442-add.md) | 40,000 sales a second from one key, where swaps made 80. |
+| 540 | [A batch does not become one entry](decisions/540-a-batch-is-not-one-entry.md) | It would save a hundredth. A write's CPU time thread by thread, its floor, and a tail that is waiting for cores. |
+| 541 | [The applier borrows an entry's bytes](decisions/541-the-applier-borrows.md) | With AVX2, it saves about 2 µs of 110. A faster merge wins only on hashed keys. |
+| 542 | [The leader keeps one sender](decisions/542-one-sender.md) | Neither vectored writes nor a thread for each follower gained. |
+| 543 | [Refusals travel together, with a commit](decisions/543-refusals-travel-together.md) | A sold-out capacity kept its followers from serving serializable reads. |
 | 490 | [Many groups share one stream, and their votes have a second log](decisions/490-many-groups-on-one-log.md) | Summaries in turn replace checkpoints, and a loss gives each group a mark. |
 | 491 | [A lease that has lapsed stops the log](decisions/491-a-lapsed-lease-stops-the-log.md) | A frozen original stops when it wakes. |
 | 492 | [Catch-up reads run three pieces ahead](decisions/492-catch-up-reads.md) | 480 became 1,070 MB/s. Near the disk's limit, appends suffer. |
@@ -350,3 +354,4 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on the archive](runs/attack-on-the-archive.md) | Restores were exact through every fault. One wrong clock could prune the past or move `--until`, and an emptied archive raised no alarm. All are fixed. |
 | [Where the time goes](runs/where-the-time-goes.md) | Each stage of a write and each node's threads, beside the limit, at 2 TB and at high rates. |
 | [Five machines at 2 TB](runs/five-machines-at-two-terabytes.md) | The main job at full size, with a machine for each node. |
+| [A leader that is lost at the peak](runs/a-leader-lost-at-the-peak.md) | The pauses stay at 10 and about 320 ms, as far as the cores can serve the load. |
