@@ -19,7 +19,7 @@ use tidemark_harness::status::status_page;
 use tidemark_log::Term;
 
 use crate::command::output_of;
-use crate::computed::{Shape, generate_once, graft, key_count};
+use crate::computed::{Rows, Shape, generate_once, graft, key_count};
 use crate::disks::{DiskKind, DiskSettings, old_files_of};
 
 /// The others may still be generating their states.
@@ -62,7 +62,7 @@ pub fn run(args: &Args) -> Result<()> {
     let disk = DiskSettings { kind: DiskKind::Fast, ..DiskSettings::default() };
     disk.prepare_process()?;
     let shape = Shape::new(args.keys);
-    let generated = generate_once(&shape, &args.states)?;
+    let generated = generate_once(&shape, Rows::Computed, &args.states)?;
     let member = Member::new(args)?;
     let dir = &member.own().data_dir;
     let _disks = disk.mount(std::slice::from_ref(dir), Some(&generated))?;

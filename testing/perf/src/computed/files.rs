@@ -6,19 +6,22 @@ use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, Filesystem, Generation, INodeNo, InitFlags,
+    Config, Errno, FileAttr, FileHandle, FileType, Filesystem, Generation, INodeNo, InitFlags,
     KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen,
-    Request,
+    Request, Session, SessionACL,
 };
 use tidemark_store::computed::{ComputedState, ZeroBlob};
 
+use super::poller::Poller;
 use super::shape::Shape;
 use super::table::Blocks;
 use super::{BLOCKS, KEYS, STATE};
@@ -29,6 +32,11 @@ const READS: &str = "reads";
 const FOR_EVER: Duration = Duration::from_hours(24 * 365);
 const IN_FLIGHT_MAX: u16 = 1024;
 const ROOT: u64 = 1;
+/// The files are not behind a loop device. With the way through FUSE, these make a read take the 80 us of a quick SSD.
+const READ_TIME: Duration = Duration::from_micros(50);
+const POLLED_READ_TIME: Duration = Duration::from_micros(75);
+const SHORT_READ_BYTES_MAX: u32 = 32 << 10;
+const COMPUTING_THREADS: usize = 32;
 
 /// How many reads of each of the [`KINDS`] the mount at `dir` has served.
 pub fn reads_at(dir: &Path) -> Result<[u64; KINDS.len()]> {
@@ -94,16 +102,11 @@ pub struct OldFiles {
     shape: Shape,
     tables: HashMap<u64, Table>,
     reads: [AtomicU64; KINDS.len()],
-    /// When a read of so many bytes that arrived at some moment may be answered.
-    due: Box<dyn Fn(Instant, u32) -> Instant + Send + Sync>,
 }
 
 impl OldFiles {
     /// Opens the state that was generated in `path`.
-    pub fn open(
-        path: &Path,
-        due: impl Fn(Instant, u32) -> Instant + Send + Sync + 'static,
-    ) -> Result<Self> {
+    pub fn open(path: &Path) -> Result<Self> {
         let (database, mut tables) = (database_in(path)?, HashMap::new());
         for entry in fs::read_dir(path.join(BLOCKS))? {
             let entry = entry?;
@@ -114,7 +117,24 @@ impl OldFiles {
             }
         }
         let shape = Shape::new(fs::read_to_string(path.join(KEYS))?.parse()?);
-        Ok(Self { shape, tables, reads: Default::default(), due: Box::new(due) })
+        Ok(Self { shape, tables, reads: Default::default() })
+    }
+
+    /// Serves them on `fuse`, on threads of their own. `turn` says when a read of so many bytes has had the disk's bandwidth.
+    pub fn serve(
+        self,
+        fuse: OwnedFd,
+        turn: impl Fn(Instant, u32) -> Instant + Send + Sync + 'static,
+    ) -> Result<()> {
+        let are_rows_stored = self.tables.values().all(|table| table.blocks.end() == 0);
+        let poller = are_rows_stored.then(|| fuse.try_clone()).transpose()?.map(Poller::start);
+        let mut config = Config::default();
+        config.n_threads = Some(if are_rows_stored { 1 } else { COMPUTING_THREADS });
+        config.clone_fd = true;
+        let mount = Mount { files: Arc::new(self), poller, turn: Box::new(turn) };
+        let session = Session::from_fd(mount, fuse, SessionACL::All, config)?;
+        std::thread::spawn(move || session.run());
+        Ok(())
     }
 
     fn size_of(&self, name: Name) -> Option<u64> {
@@ -177,7 +197,27 @@ impl OldFiles {
     }
 }
 
-impl Filesystem for OldFiles {
+struct Mount {
+    files: Arc<OldFiles>,
+    /// One thread cannot compute the rows of all reads, so it has this only if they are stored.
+    poller: Option<Poller>,
+    turn: Box<dyn Fn(Instant, u32) -> Instant + Send + Sync>,
+}
+
+impl Mount {
+    fn await_request(&self) {
+        self.poller.iter().for_each(Poller::await_request);
+    }
+}
+
+fn answer(reply: ReplyData, bytes: io::Result<Vec<u8>>) {
+    match bytes {
+        Ok(bytes) => reply.data(&bytes),
+        Err(_) => reply.error(Errno::EIO),
+    }
+}
+
+impl Filesystem for Mount {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // A kernel that lacks these is only slower.
         let _ = config
@@ -188,17 +228,19 @@ impl Filesystem for OldFiles {
     }
 
     fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        match Name::parse(name).and_then(|name| self.attributes(name.inode())) {
+        match Name::parse(name).and_then(|name| self.files.attributes(name.inode())) {
             Some((attributes, time)) => reply.entry(&time, &attributes, Generation(0)),
             None => reply.error(Errno::ENOENT),
         }
+        self.await_request();
     }
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        match self.attributes(inode.0) {
+        match self.files.attributes(inode.0) {
             Some((attributes, time)) => reply.attr(&time, &attributes),
             None => reply.error(Errno::ENOENT),
         }
+        self.await_request();
     }
 
     /// The kernel then opens files by itself, and keeps their pages.
@@ -221,37 +263,50 @@ impl Filesystem for OldFiles {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let due = (self.due)(Instant::now(), size);
-        if let Some(reads) = self.reads.get(inode.0 as usize % 4) {
+        let (turn, files) = ((self.turn)(Instant::now(), size), self.files.clone());
+        if let Some(reads) = files.reads.get(inode.0 as usize % 4) {
             reads.fetch_add(1, Relaxed);
         }
-        let bytes = self.bytes_of(Name::of_inode(inode.0), offset, size);
-        std::thread::sleep(due.saturating_duration_since(Instant::now()));
-        match bytes {
-            Ok(bytes) => reply.data(&bytes),
-            Err(_) => reply.error(Errno::EIO),
+        let read = move || files.bytes_of(Name::of_inode(inode.0), offset, size);
+        if let Some(poller) = self.poller.as_ref().filter(|_| size <= SHORT_READ_BYTES_MAX) {
+            let bytes = read();
+            poller.answer_at(turn + POLLED_READ_TIME, move || answer(reply, bytes));
+            return poller.await_request();
         }
+        let job = move || {
+            let bytes = read();
+            std::thread::sleep((turn + READ_TIME).saturating_duration_since(Instant::now()));
+            answer(reply, bytes);
+        };
+        match &self.poller {
+            Some(poller) => poller.hand_over(job),
+            None => job(),
+        }
+        self.await_request();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tidemark_kv::{Keys, Span, Table as Rows};
     use tidemark_store::{Store, StoreConfig, verify_state};
 
     use super::*;
-    use crate::computed::generate;
+    use crate::computed::{self, generate};
 
     /// It writes the computed bytes to real files, so it needs no mount.
     #[test]
     fn every_checksum_holds_and_every_key_has_its_value() {
+        assert_is_whole(computed::Rows::Computed);
+        assert_is_whole(computed::Rows::Stored);
+    }
+
+    fn assert_is_whole(rows: computed::Rows) {
         let dir = tempfile::tempdir().unwrap();
         let shape = Shape::with_levels_of(Shape::KEYS_MIN as u32, 500.0);
         assert_eq!(shape.levels.len(), 3);
-        generate(&shape, dir.path()).unwrap();
-        let files = OldFiles::open(dir.path(), |now, _| now).unwrap();
+        generate(&shape, rows, dir.path()).unwrap();
+        let files = OldFiles::open(dir.path()).unwrap();
         let (database, mut rng) = (database_in(dir.path()).unwrap(), fastrand::Rng::with_seed(1));
         let mut write = |name: String| {
             let (parsed, mut bytes) = (Name::parse(name.as_ref()).unwrap(), Vec::new());

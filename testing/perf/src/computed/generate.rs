@@ -24,8 +24,16 @@ const FILES_PER_TABLE_OF_TOMBSTONES: usize = 200;
 /// To add a table, RocksDB seeks its first key in those below. So much stays stored from each such block on.
 const KEPT_FOR_A_SEEK: u64 = 128 << 10;
 
+/// Where the blocks of a state's rows come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rows {
+    /// They take no space, and about 35 us of CPU time each.
+    Computed,
+    Stored,
+}
+
 /// Generates a state in the new folder `path`, whose file system must be able to punch holes.
-pub fn generate(shape: &Shape, path: &Path) -> Result<()> {
+pub fn generate(shape: &Shape, rows: Rows, path: &Path) -> Result<()> {
     fs::create_dir_all(path.join(BLOCKS))?;
     let state = ComputedState::create(&path.join(STATE))?;
     let generator = Generator::new(shape, &state, path);
@@ -33,7 +41,7 @@ pub fn generate(shape: &Shape, path: &Path) -> Result<()> {
     let mut blocks_by_inode = HashMap::new();
     for level in 0..shape.levels.len() {
         let tables = generator.tables_of(level);
-        let add = |table| generator.add_table(level, tables[table as usize].clone());
+        let add = |table| generator.add_table(level, tables[table as usize].clone(), rows);
         blocks_by_inode.extend(in_parallel(tables.len() as u64, add)?);
     }
     for file in fs::read_dir(state.database())? {
@@ -95,7 +103,7 @@ impl<'a> Generator<'a> {
     }
 
     /// Writes a table, adds it to the state, and frees its computed blocks. Returns its inode too.
-    fn add_table(&self, level: usize, places: Range<u32>) -> Result<(u64, Blocks)> {
+    fn add_table(&self, level: usize, places: Range<u32>, rows: Rows) -> Result<(u64, Blocks)> {
         let (shape, numbers) = (self.shape, self.shape.levels[level].clone());
         let path = self.path.join(format!("rows-{level}-{}", places.start));
         let (mut writer, mut written) = (self.state.table_writer(&path, level == 0)?, Ok(()));
@@ -106,6 +114,11 @@ impl<'a> Generator<'a> {
             self.counts[(place / self.places_per_count) as usize].fetch_add(1, Relaxed);
         });
         written.and_then(|()| writer.finish())?;
+        if rows == Rows::Stored {
+            let inode = fs::metadata(&path)?.ino();
+            self.state.add_table(&path)?;
+            return Ok((inode, Blocks::none()));
+        }
         let blocks = Blocks::of(shape, numbers, places.clone(), &fs::read(&path)?)?;
         let file = File::options().write(true).open(&path)?;
         let stored_bytes = file.metadata()?.len() - blocks.end();

@@ -11,6 +11,7 @@
 pub mod files;
 mod generate;
 mod graft;
+mod poller;
 mod shape;
 mod table;
 
@@ -23,6 +24,7 @@ use anyhow::{Result, ensure};
 use tidemark_bench::ComputedKeys;
 use tidemark_cluster::remove_dir_if_present;
 
+pub use self::generate::Rows;
 use self::generate::generate;
 pub use self::graft::graft;
 pub use self::shape::Shape;
@@ -42,12 +44,13 @@ pub fn key_count(text: &str) -> Result<u32> {
 }
 
 /// Returns where the state lies in `folder`, and generates it if it is not there yet.
-pub fn generate_once(shape: &Shape, folder: &Path) -> Result<PathBuf> {
-    let path = std::path::absolute(folder.join(format!("state-{}", shape.keys())))?;
+pub fn generate_once(shape: &Shape, rows: Rows, folder: &Path) -> Result<PathBuf> {
+    let suffix = if rows == Rows::Stored { "-rows" } else { "" };
+    let path = std::path::absolute(folder.join(format!("state-{}{suffix}", shape.keys())))?;
     if !path.exists() {
         let (unfinished, began) = (path.with_extension("unfinished"), Instant::now());
         remove_dir_if_present(&unfinished)?;
-        generate(shape, &unfinished)?;
+        generate(shape, rows, &unfinished)?;
         fs::rename(&unfinished, &path)?;
         println!("  state    generated in {:.0?}", began.elapsed());
     }

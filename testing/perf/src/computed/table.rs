@@ -65,6 +65,11 @@ impl Blocks {
         Ok(Self { numbers, salt, starts })
     }
 
+    /// Those of a table that is stored whole.
+    pub fn none() -> Self {
+        Self { numbers: 0..0, salt: 0, starts: vec![(0, 0)] }
+    }
+
     /// Where the stored part begins.
     pub fn end(&self) -> u64 {
         self.starts[self.starts.len() - 1].0.into()

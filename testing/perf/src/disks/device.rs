@@ -32,9 +32,6 @@ pub(super) const READY: &str = "ready";
 const DISK_BYTES: u64 = 64 << 30;
 /// About what a disk of 4 TB has free beside a state of 2 TB.
 const LARGE_DISK_BYTES: u64 = 1 << 40;
-/// The old files are not behind a loop device. This makes a read of them take the 80 us of a quick SSD.
-const OLD_READ_TIME: Duration = Duration::from_micros(50);
-const OLD_READS_AT_ONCE: usize = 32;
 const FILE_MODE: &str = "100000";
 const DIRECTORY_MODE: &str = "40000";
 const IN_FLIGHT_MAX: u16 = 1024;
@@ -82,13 +79,7 @@ pub fn run(args: &Args) -> Result<()> {
     let reads = if args.half_duplex { writes.clone() } else { line() };
     if let Some((state, fuse)) = args.computed.as_deref().zip(old_fuse) {
         let way = Arc::clone(&reads.way);
-        let files =
-            OldFiles::open(state, move |arrived, bytes| way.due(arrived, bytes) + OLD_READ_TIME)?;
-        let mut config = Config::default();
-        config.n_threads = Some(OLD_READS_AT_ONCE);
-        config.clone_fd = true;
-        let session = Session::from_fd(files, fuse.into(), SessionACL::All, config)?;
-        std::thread::spawn(move || session.run());
+        OldFiles::open(state)?.serve(fuse.into(), move |arrived, bytes| way.due(arrived, bytes))?;
     }
     let device = Device { image: image.into(), bytes, reads, writes };
     let session = Session::from_fd(device, fuse.into(), SessionACL::All, Config::default())?;

@@ -3,7 +3,7 @@
 //! Each node has an emulated disk, a mount of the old files and a cgroup of its own, and so its own page cache.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,7 +19,7 @@ use super::loss::{await_catch_up, kill};
 use super::minutes::Minutes;
 use super::nodes::{NODES, Nodes, SHORT_WAIT};
 use super::usage::Totals;
-use crate::computed::{Shape, generate_once, graft};
+use crate::computed::{Rows, Shape, generate_once, graft};
 use crate::disks::DiskKind;
 
 /// What a node may use, page cache included.
@@ -36,7 +36,7 @@ pub(super) fn steady(harness: &mut Harness) -> Result<()> {
     );
     ensure!(args.faults.is_empty() || args.nodes == NODES, "--faults needs five nodes");
     println!("  state    {shape}");
-    let generated = generate_once(&shape, args.states.as_deref().unwrap_or(harness.dir()))?;
+    let generated = generated_state(&shape, harness)?;
     let memory = args.memory.map_or(MEMORY_BYTES, |size| size.as_u64());
     let cgroups = (0..args.nodes).map(|_| Cgroup::limiting_memory(args.cgroup.as_deref(), memory));
     let cgroups = cgroups.collect::<Result<Vec<_>>>()?;
@@ -94,7 +94,7 @@ pub(super) fn collection(harness: &mut Harness) -> Result<()> {
         "collection needs --disks fast or network"
     );
     println!("  state    {shape}");
-    let generated = generate_once(&shape, args.states.as_deref().unwrap_or(harness.dir()))?;
+    let generated = generated_state(&shape, harness)?;
     harness.computed_state = Some(generated.clone());
     let mut nodes = harness.cluster_of(1, "")?;
     nodes.measures_disk = false;
@@ -134,6 +134,11 @@ pub(super) enum Fault {
     Return,
     /// The leader is killed, and started again.
     LeaderKill,
+}
+
+fn generated_state(shape: &Shape, harness: &Harness) -> Result<PathBuf> {
+    let rows = if harness.args.store_rows { Rows::Stored } else { Rows::Computed };
+    generate_once(shape, rows, harness.args.states.as_deref().unwrap_or(harness.dir()))
 }
 
 /// Creates the cluster, stops it, and gives each node the generated state in place of its own.
