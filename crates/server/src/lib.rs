@@ -30,7 +30,7 @@
 //! | `clients-0` to `clients-7` | One for two cores, from 1 to 8 | Serve the clients' connections of a leader or a busy follower. They sleep otherwise. All but the first start when they are first needed. |
 //! | `receiver` | 0 or 1 | Reads, checks and decodes the members' messages in the driver's place, while the node leads 80,000 writes a second or more and has six cores. |
 //! | `sender` | 1 | Dials the peers, and writes to them after a large round, when a socket has room again, or while `receiver` is in use. |
-//! | `prefetch` | up to 68 | Read the rows on which a write depends, on the leader. One or two read from memory, and the others wait for the disk. |
+//! | `prefetch`, `prefetch-disk`, `prefetch-wide` | up to 72 | Read the rows on which a write depends, on the leader: from memory, from the disk, and those of ranges. |
 //! | `log-writer` | 1 | Writes entries. In strict mode it also syncs them and the ack mark. |
 //! | `log-syncer` | 1 | Syncs the log while the writer goes on writing, which is in relaxed mode and under a backlog. A strict write then waits for it. |
 //! | `peer-acceptor` | 0 or 1 | Once a node has led others, holds its peer port and the followers' lifelines. |

@@ -14,7 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidemark_core::watchdog::Watchdog;
 use tidemark_replica::Stall;
 use tidemark_task::{BackgroundTask, Sleeps, messages};
@@ -25,6 +25,8 @@ use crate::polling;
 const SLOW: Duration = Duration::from_micros(100);
 /// If no job has been taken for this long, the threads are held up, whatever their last jobs did.
 const HELD_UP: Duration = Duration::from_millis(2);
+/// A [fed](Feeder) job waits in line behind others for this long at most, and then gets a thread of its own.
+const IN_LINE_MAX: Duration = Duration::from_micros(400);
 /// After a job has slept, others are expected to for this long.
 const SLEEPS_MEMORY: Duration = Duration::from_millis(20);
 /// A thread ends after it has had no job for this long.
@@ -116,18 +118,17 @@ pub(crate) struct Pool<W: Work> {
     unsubmitted: Vec<W::Job>,
 }
 
-/// Gives a pool jobs from any thread.
+/// Gives a pool jobs from any thread. The disk has begun their reads, so those end about in order, and one thread can take them
+/// all. Waking another for each would cost more than the job, and find its reads no sooner.
 pub(crate) struct Feeder<W: Work>(Arc<Shared<W>>);
 
 impl<W: Work> Feeder<W> {
-    /// Wakes a thread for the job, whatever the others are doing.
     pub fn submit(&self, job: W::Job) {
-        let mut state = self.0.state.lock();
+        let (mut state, now) = (self.0.state.lock(), Instant::now());
         if !state.closed {
-            state.jobs.push_back((Instant::now(), job));
+            state.jobs.push_back((now, job));
         }
-        drop(state);
-        self.0.wake_one();
+        self.0.wake_unless_in_line(state, now);
     }
 }
 
@@ -143,6 +144,9 @@ struct Shared<W: Work> {
     state: Mutex<State<W::Job>>,
     /// Whether a thread is polling. Whoever clears this can count on that thread to look for a job.
     has_poller: AtomicBool,
+    is_fed: AtomicBool,
+    /// Whether a fed job may be waiting in line.
+    has_line: AtomicBool,
 }
 
 struct State<J> {
@@ -157,6 +161,8 @@ struct State<J> {
     last_activity: Instant,
     /// Until when jobs are expected to sleep.
     sleeps_until: Instant,
+    /// When a thread was last woken for a fed job that was late.
+    helped_at: Instant,
     closed: bool,
 }
 
@@ -183,6 +189,7 @@ impl<W: Work> Pool<W> {
             has_standby: false,
             last_activity: Instant::now(),
             sleeps_until: Instant::now(),
+            helped_at: Instant::now(),
             closed: false,
         };
         let shared = Arc::new(Shared {
@@ -195,11 +202,15 @@ impl<W: Work> Pool<W> {
             standby: standby.clone(),
             state: Mutex::new(state),
             has_poller: AtomicBool::new(false),
+            is_fed: AtomicBool::new(false),
+            has_line: AtomicBool::new(false),
         });
         Self { shared, unsubmitted: Vec::new() }
     }
 
+    /// Its owner must go on calling [`Self::submit`], which helps the jobs that are in line behind a slow one.
     pub fn feeder(&self) -> Feeder<W> {
+        self.shared.is_fed.store(true, Relaxed);
         Feeder(self.shared.clone())
     }
 
@@ -217,6 +228,9 @@ impl<W: Work> Pool<W> {
 
     /// Hands the pushed jobs to the threads, with one lock and at most one wake-up.
     pub fn submit(&mut self, now: Instant) {
+        if self.shared.has_line.load(Relaxed) {
+            self.shared.wake_unless_in_line(self.shared.state.lock(), now);
+        }
         if self.unsubmitted.is_empty() {
             return;
         }
@@ -268,10 +282,32 @@ impl<W: Work> Shared<W> {
         }
     }
 
+    /// Wakes a thread for the fed jobs, unless one that is working will take them soon enough.
+    fn wake_unless_in_line(
+        self: &Arc<Self>,
+        mut state: MutexGuard<'_, State<W::Job>>,
+        now: Instant,
+    ) {
+        let first = state.jobs.front().map(|(since, _)| (*since).max(state.helped_at));
+        self.has_line.store(first.is_some(), Relaxed);
+        let is_late = first.is_some_and(|since| since + IN_LINE_MAX <= now);
+        if is_late {
+            state.helped_at = now;
+        }
+        if is_late || state.working() == 0 || self.has_poller.load(Relaxed) {
+            drop(state);
+            self.wake_one();
+        }
+    }
+
     /// A job that `has_slept` wakes two more threads, so their number grows quickly.
     fn follow_slow_job(self: &Arc<Self>, has_slept: bool, now: Instant) {
         let mut state = self.state.lock();
-        let wanted = if has_slept {
+        let wanted = if self.is_fed.load(Relaxed) {
+            2 * usize::from(
+                state.jobs.front().is_some_and(|(since, _)| *since + IN_LINE_MAX <= now),
+            )
+        } else if has_slept {
             state.sleeps_until = now + SLEEPS_MEMORY;
             2
         } else {
@@ -477,6 +513,28 @@ mod tests {
         };
         // Several threads may find room for one more at once, and a page fault may sleep.
         assert!((0..20).map(|_| threads_for(compute)).any(|(threads, max)| threads < 2 * max));
+    }
+
+    #[test]
+    fn a_fed_job_behind_one_that_hangs_gets_a_thread_of_its_own() {
+        let helpers = (&Watchdog::default(), &Standby::start().unwrap());
+        let mut pool = Pool::new("fed", 8, Calls { is_unbounded: false }, helpers, u64::MAX);
+        let (feeder, (report, reported), mut resumes) =
+            (pool.feeder(), mpsc::channel(), Vec::new());
+        for _ in 0..8 {
+            let ((resume, resumed), report) = (mpsc::channel::<()>(), report.clone());
+            resumes.push(resume);
+            feeder.submit(Box::new(move |_| {
+                report.send(()).unwrap();
+                _ = resumed.recv();
+            }));
+        }
+        let (ends, mut begun) = (Instant::now() + crate::fixture::PATIENCE, 0);
+        while begun < 8 {
+            assert!(Instant::now() < ends, "only {begun} jobs have begun");
+            pool.submit(Instant::now());
+            begun += usize::from(reported.recv_timeout(IN_LINE_MAX).is_ok());
+        }
     }
 
     /// None of the pools may have a thread.

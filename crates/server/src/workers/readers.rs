@@ -71,9 +71,9 @@ impl Readers {
         replies: &ReplyMemory,
     ) -> std::io::Result<Self> {
         let (helpers, headroom) = ((watchdog, &Standby::start()?), Arc::new(headroom));
-        let prefetchers = |threads_max, misses, ticks_max| {
+        let prefetchers = |name, threads_max, misses, ticks_max| {
             let prefetcher = Prefetcher { store: store.clone(), mailbox: mailbox.clone(), misses };
-            Pool::new("prefetch", threads_max, prefetcher, helpers, ticks_max)
+            Pool::new(name, threads_max, prefetcher, helpers, ticks_max)
         };
         let servers = |name, threads_max, cost_max, ticks_max| {
             let server = ReadServer {
@@ -87,11 +87,16 @@ impl Readers {
             Pool::new(name, threads_max, server, helpers, ticks_max)
         };
         let [many, few] = threads_max;
-        let waiting = prefetchers(many, None, SHORT_WORK_TICKS);
+        let waiting = prefetchers("prefetch-disk", many, None, SHORT_WORK_TICKS);
         Ok(Self {
-            narrow_prefetchers: prefetchers(many, Some(waiting.feeder()), SHORT_WORK_TICKS),
+            narrow_prefetchers: prefetchers(
+                "prefetch",
+                many,
+                Some(waiting.feeder()),
+                SHORT_WORK_TICKS,
+            ),
             waiting_prefetchers: waiting,
-            wide_prefetchers: prefetchers(few, None, LONG_WORK_TICKS),
+            wide_prefetchers: prefetchers("prefetch-wide", few, None, LONG_WORK_TICKS),
             keys: servers("read", many, KEYS_COST_MAX, SHORT_WORK_TICKS),
             short_ranges: servers("read-short", many, SHORT_RANGE_COST_MAX, LONG_WORK_TICKS),
             long_ranges: servers("read-long", few, Cost::UNLIMITED, LONG_WORK_TICKS),
@@ -177,6 +182,7 @@ impl Readers {
     /// Starts all jobs that have been added since the last call.
     pub fn submit(&mut self, now: Instant) {
         self.narrow_prefetchers.submit(now);
+        self.waiting_prefetchers.submit(now);
         self.wide_prefetchers.submit(now);
         for pool in [&mut self.keys, &mut self.short_ranges, &mut self.long_ranges] {
             pool.submit(now);
