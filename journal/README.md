@@ -210,6 +210,8 @@ the next number.
 | 461 | [Filters by level, in a cache that grows to hold them](decisions/461-filters-and-their-memory.md) | RocksDB finds a key new in 13 µs, and 0.8% of such keys read the disk. |
 | 462 | [What is still slow at 2 TB](decisions/462-what-is-slow-at-two-terabytes.md) | A cold start refuses nothing, but the p99 is 2.5 to 4 times a small state's, and worse than before at half the peak. |
 | 500 | [A large state looks keys up without RocksDB](decisions/500-resident-tables.md) | RocksDB took 50 of the 80 µs that the leader spent on a write's rows. With filters and indexes in plain arrays, that part takes 17. |
+| 501 | [The bed can store its rows](decisions/501-a-bed-that-stores-its-rows.md) | With 48 GB of memory it takes 37 µs for each write instead of 132. |
+| 502 | [Misses wait in line](decisions/502-misses-wait-in-line.md) | Compaction had slowed the lone node, and not the second pool. A new key takes 14 µs and a miss 47. The budget at 2 TB is still missed. |
 | 510 | [A return still proves every row](decisions/510-a-return-at-two-terabytes.md) | 120 million keys take 29 s. Three minutes for 2 TB are not met, and RocksDB's iterator is most of the rest. |
 | 511 | [The tail of a catch-up is not its rate](decisions/511-the-tail-of-a-catch-up.md) | Six designs gained nothing, with a third of the cores idle. The cause is still unknown. |
 | 512 | [A large base outruns the writes](decisions/512-a-base-that-ends.md) | It goes on after a failure, but not after a restart. |

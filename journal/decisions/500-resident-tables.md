@@ -62,5 +62,6 @@ A seeded test compares old and new views with a map, through flushes, compaction
 - **Tables that fit in the block cache are left to RocksDB,** so a small state does what it did. So does one whose filters and indexes would not fit, as a large state's do not at 256 MiB.
 - The memory is lent by the block cache, so the total is the same: 2,581 against 2,636 MiB. Under pressure the bottom tables go first. Scans have about 300 MB of cache left, and take pieces of the index from the page cache.
 - Rows have no cache but the kernel's. Where a read cannot be tried without waiting, as before Linux 6.5 or on ZFS, a read of a row in a table therefore always goes to a worker.
+- With `--memory-limit 256MiB` at 10,000 writes/s, a million keys are resident, and took 0.37 / 1.09 ms and 81 MiB against 0.42 / 1.04 and 110. Twelve million are not, and took 0.53 / 1.22 against 0.52 / 1.15. The newer build had other changes too.
 - Each table takes a second descriptor, which comes out of the blob files' share.
 - A cold start took 2.35 s instead of 1.8, since RocksDB still reads every filter when it opens a table.

@@ -21,7 +21,7 @@ use fuser::{
 };
 use tidemark_store::computed::{ComputedState, ZeroBlob};
 
-use super::poller::Poller;
+use super::poller::{POLLING_THREADS, Poller};
 use super::shape::Shape;
 use super::table::Blocks;
 use super::{BLOCKS, KEYS, STATE};
@@ -129,7 +129,7 @@ impl OldFiles {
         let are_rows_stored = self.tables.values().all(|table| table.blocks.end() == 0);
         let poller = are_rows_stored.then(|| fuse.try_clone()).transpose()?.map(Poller::start);
         let mut config = Config::default();
-        config.n_threads = Some(if are_rows_stored { 1 } else { COMPUTING_THREADS });
+        config.n_threads = Some(if are_rows_stored { POLLING_THREADS } else { COMPUTING_THREADS });
         config.clone_fd = true;
         let mount = Mount { files: Arc::new(self), poller, turn: Box::new(turn) };
         let session = Session::from_fd(mount, fuse, SessionACL::All, config)?;
@@ -199,12 +199,16 @@ impl OldFiles {
 
 struct Mount {
     files: Arc<OldFiles>,
-    /// One thread cannot compute the rows of all reads, so it has this only if they are stored.
+    /// A few threads cannot compute the rows of all reads, so it has this only if they are stored.
     poller: Option<Poller>,
     turn: Box<dyn Fn(Instant, u32) -> Instant + Send + Sync>,
 }
 
 impl Mount {
+    fn note_received(&self) {
+        self.poller.iter().for_each(Poller::note_received);
+    }
+
     fn await_request(&self) {
         self.poller.iter().for_each(Poller::await_request);
     }
@@ -228,6 +232,7 @@ impl Filesystem for Mount {
     }
 
     fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        self.note_received();
         match Name::parse(name).and_then(|name| self.files.attributes(name.inode())) {
             Some((attributes, time)) => reply.entry(&time, &attributes, Generation(0)),
             None => reply.error(Errno::ENOENT),
@@ -236,6 +241,7 @@ impl Filesystem for Mount {
     }
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.note_received();
         match self.files.attributes(inode.0) {
             Some((attributes, time)) => reply.attr(&time, &attributes),
             None => reply.error(Errno::ENOENT),
@@ -263,6 +269,7 @@ impl Filesystem for Mount {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        self.note_received();
         let (turn, files) = ((self.turn)(Instant::now(), size), self.files.clone());
         if let Some(reads) = files.reads.get(inode.0 as usize % 4) {
             reads.fetch_add(1, Relaxed);

@@ -4,6 +4,7 @@
 //! - [`generate`] has RocksDB write every table once, and keeps only what cannot be computed: filters, indexes and lists.
 //! - [`table`] computes a table's blocks again, byte for byte.
 //! - [`files`] serves the tables and the blob files over FUSE, with a mount and so a page cache for each node.
+//! - [`poller`] answers their reads, if the rows are stored instead.
 //! - [`graft`] gives the state to a stopped node, as links to that mount.
 //!
 //! Nodes run unchanged, and verify every checksum. What they write goes to their own emulated disks.

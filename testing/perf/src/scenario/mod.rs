@@ -149,7 +149,7 @@ pub struct Args {
     /// Keep the generated state of `steady` here, and use it again.
     #[arg(long, value_name = "DIR")]
     states: Option<PathBuf>,
-    // Off by default, because 2 TB then take 48 GB of memory. It saves the emulated disks three quarters of their CPU time.
+    // Off by default, because 2 TB then take 48 GB of memory. It saves the emulated disks two thirds of their CPU time.
     // Turn it on where there is that much. See journal/decisions/501-a-bed-that-stores-its-rows.md.
     /// Keep the rows of that state, instead of computing them for each read. That takes 40 bytes a key, which belong on a tmpfs.
     #[arg(long)]
