@@ -351,6 +351,8 @@ impl<W: Work> Shared<W> {
     fn serve(self: Arc<Self>) {
         let (me, mut outputs, mut oldest) = (thread::current(), Vec::new(), None);
         let lane = self.watchdog.lane(Stall::Reading, self.job_ticks_max);
+        // Until it has slept once, it cannot tell that the kernel counts its sleeps.
+        thread::sleep(Duration::from_micros(1));
         let mut now = Instant::now();
         let (mut idle_since, mut may_poll) = (now, false);
         loop {
