@@ -226,6 +226,9 @@ the next number.
 | 400 | [The steps of `make test` run side by side](decisions/400-the-steps-of-make-test.md) | One queue of tests, a test for each mutant, and a share of the CPU for each cluster. |
 | 430 | [Reads are served where their connections are](decisions/430-reads-leave-the-driver.md) | One barrier passes through the core for many reads. Writes beside heavy reads gain a sixth, and the target is missed. |
 | 431 | [One layout of threads measured worse](decisions/431-the-layout-of-threads.md) | So did one rule of busy time. The thresholds and the polling stay. |
+| 530 | [A barrier names its keys](decisions/530-a-barrier-names-its-keys.md) | Sorted runs cost each node for every entry, and had slowed the main job. Heavy reads still miss their target. |
+| 531 | [A call stays dear, and the layout stays](decisions/531-what-a-call-costs.md) | LTO, huge pages, pinning and a dozen layouts. Saturated client threads grow to eight. |
+| 532 | [A pool has many threads only for jobs that sleep](decisions/532-threads-for-jobs-that-sleep.md) | Scans and batches that only computed had woken 32. |
 | 440 | [The load has surges, hot keys, lost claims and sales of any size](decisions/440-loads-of-any-shape.md) | Each unit of a capacity is checked. |
 | 441 | [A stream carries many requests in a message](decisions/441-the-batched-stream.md) | It saves a fifth to a third of the CPU time, and misses 200,000 writes/s. The leader is not the best node at the peak. |
 | 442 | [`Add` fails the whole request when it is out of bounds](decisions/442-add.md) | 40,000 sales a second from one key, where swaps made 80. |
