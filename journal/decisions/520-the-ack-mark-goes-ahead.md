@@ -91,6 +91,20 @@ The log alone, on Intel cores and one disk. Each cell has the medians in ms of t
 
 An earlier pair on the real disk, while others wrote to it, took 0.22 and 1.02 before, and 0.24 and 0.36 after.
 
+## What it gains in the cluster
+
+The commit before decisions 520 and 521, and the one after, ran `harbor` in turn for 3 s on the quiet AMD VM, under one `tidemark-perf`. Times are in ms, and a star marks 2 to 3 s of stolen time.
+
+| Disks and rate | A write's p50 / p99, before | After | From written to durable at the median, before | After |
+|---|---|---|---|---|
+| Fast, 40,000/s | 2.50 / 4.9\*, 2.40 / 3.6, 2.14 / 3.3 | 2.14 / 3.7, 2.17 / 3.5, 2.46 / 5.7\* | 0.80, 0.73, 0.70 | 0.60, 0.61, 0.65 |
+| Fast, 100,000/s | 8.0 / 16\*, 6.9 / 15, 8.5 / 17\* | 6.9 / 14, 7.1 / 14, 7.1 / 14 | 1.36, 1.23, 1.46 | 1.01, 1.00, 1.01 |
+| Network, 40,000/s | 3.38 / 4.5 | 2.98 / 4.3 | 1.71 | 1.52 |
+| One shared real disk, 40,000/s | 3.21 / 6.6 | 2.99 / 5.5 | 1.36 | 1.41 |
+
+**The stage is a sixth to a quarter shorter on fast disks, but a whole write's gain there is within the noise, and every target is still missed.** The time until an entry is written is unchanged, at 0.37 and 0.7 ms.
+So the log takes 0.97 ms at 40,000/s, where this design's roofline is 1.0 and the format's 0.78. A write costs about 8 µs more CPU on five nodes at that rate, and 2 more at 100,000/s. Bursts were not timed.
+
 ## What was not built
 
 - **Direct writes** gain nothing more at 40,000/s. At 100,000/s they gain 0.1 ms on a bare file, and nothing in the cluster, where the state then reads each sealed segment from the disk. That is a third pass over a cloud volume's bandwidth.
