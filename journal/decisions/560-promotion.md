@@ -72,16 +72,15 @@ The command line may stay as it was. An operator who had to edit five units with
 
 ## Measured
 
-One run of each, with all nodes and the load on one busy machine, and the data in memory. So they leave out the disks and the distance between regions. All were made before the first election stopped waiting.
+`make drill`, with five nodes in each region. There was one run of each, with all nodes and the load on one busy machine, and the data in memory. So they leave out the disks and the distance between regions.
 
-| The drill | Pause of the move, and of the move back | A forced successor served after | Acknowledged writes lost with the region | Writes checked |
-|---|---|---|---|---|
-| 5 + 5 nodes, strict, 5,000 a second | 0.8 s, 0.8 s | 0.8 s | 1 | 134,279 |
-| 5 + 5 nodes, relaxed, 40,000 a second | 0.8 s, 0.8 s | 0.8 s | 3,304 | 911,637 |
-| 3 + 3 nodes, strict, 500 a second | 0.9 s, 0.8 s | 0.8 s | 0 | |
-| 3 + 3 nodes, relaxed, 500 a second | 0.8 s, 0.7 s | 0.7 s | 16 | |
+| Mode | Writes a second | Pause of the move, and of the move back | A forced successor served after | Acknowledged writes lost with the region | Writes checked |
+|---|---|---|---|---|---|
+| Strict | 5,000 | 0.2 s, 0.2 s | 0.8 s | 0 | 138,988 |
+| Strict | 40,000 | 0.2 s, 0.3 s | 0.8 s | 20 | 866,597 |
+| Relaxed | 40,000 | 0.3 s, 0.2 s | 0.7 s | 3,554 | 951,318 |
 
-No move lost a write or fetched any state, and `possible_loss` covered every loss. With an election timeout of 1 s, a move paused for 2.9 s.
+No move lost a write or fetched any state, and `possible_loss` covered every loss. While the first election still waited, the pauses were 0.7 to 0.9 s, and 2.9 s with an election timeout of 1 s.
 
 ## What is left
 

@@ -276,7 +276,7 @@ impl Drill {
             ])?;
             self.regions.start(node, true)?;
         }
-        self.say("The lost machines have returned, halted, and set their data aside.");
+        self.say("The lost machines have returned and halted. They set their data aside, and begin again from the archive.");
         self.await_following(lost, members)?;
         std::thread::sleep(self.respite);
         let is_whole = |it: &Value| {
