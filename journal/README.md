@@ -356,6 +356,7 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on last copies, hashes, paths and the log's vote](runs/attack-on-last-copies-and-paths.md) | No lost write or wrong answer. A held log could fill a disk in two ways, which are fixed. |
 | [An attack on the batched stream, `Add` and the client](runs/attack-on-the-stream.md) | No lost write, double sale or wrong answer. The client could stay with nodes that cannot serve, which is fixed. |
 | [An attack on collection and restores](runs/attack-on-collection-and-restores.md) | No lost write or wrong answer. A restore outgrew `--memory-limit` and hid the cause of a fault, which is fixed. |
+| [An attack on standbys](runs/attack-on-standbys.md) | No single fault gave a wrong answer. One without its log could mix two histories, and one on a narrow link never caught up. Both are fixed. |
 | [An attack on the archive](runs/attack-on-the-archive.md) | Restores were exact through every fault. One wrong clock could prune the past or move `--until`, and an emptied archive raised no alarm. All are fixed. |
 | [Where the time goes](runs/where-the-time-goes.md) | Each stage of a write and each node's threads, beside the limit, at 2 TB and at high rates. |
 | [Five machines at 2 TB](runs/five-machines-at-two-terabytes.md) | The main job at full size, with a machine for each node. |

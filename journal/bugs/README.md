@@ -129,6 +129,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 ## A check was too weak, or missing
 
+- [A standby without its log mixed two histories](a-standby-without-its-log-mixed-two-histories.md)
 - [A backup took another buyer's record from its base](a-backup-took-another-buyers-record-from-its-base.md)
 - [A CRC took one value for another](a-crc-took-one-value-for-another.md)
 - [After an upgrade, a CRC was compared with a hash](a-crc-was-compared-with-a-hash.md)
@@ -383,6 +384,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 ## One slow or stuck thing held up others
 
+- [A standby never caught up, and refused a watch that a member serves](a-standby-never-caught-up.md)
 - [A backup held up the repair that it was waiting for](a-backup-held-up-the-repair-that-it-awaited.md)
 - [A node that could not go on did not exit while nobody read its messages](a-blocked-stderr-kept-a-node-from-exiting.md)
 - [A follower's catch-up held up the other followers' entries](a-catch-up-held-up-new-entries.md)

@@ -58,6 +58,11 @@ impl Chain {
         self.terms.last()
     }
 
+    /// The hash of that entry, if it is known.
+    pub fn hash(&self) -> Option<u64> {
+        self.hash
+    }
+
     /// The last entry that a reader of the log's files finds. It is below the base until a reset is written.
     pub fn written(&self) -> Index {
         self.written

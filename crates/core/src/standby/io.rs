@@ -77,6 +77,8 @@ pub enum Input<C> {
     Tick(Disk),
     /// A message has arrived. Those of one link arrive in order, and at most once.
     Message(LinkId, Message),
+    /// More of a message has arrived, but not all. On a narrow link, one takes longer than a silent source is waited for.
+    Arriving(LinkId),
     /// A link could not be made, or has ended, for this reason.
     LinkLost(LinkId, String),
     /// The log has made progress.

@@ -62,15 +62,21 @@ enum Stage {
     Fetching(Index, usize),
     /// The state that has arrived ends there, and no source's log has met it yet.
     Proving(Position),
-    /// One has, and has given this hash.
-    Installing(Option<u64>),
+    /// One has, and has given the hash of that entry.
+    Installing((Position, Option<u64>)),
 }
 
 /// One standby. `C` is whatever the host needs to reach a client.
+#[expect(clippy::struct_excessive_bools, reason = "they are independent facts")]
 pub struct Standby<C> {
     config: Config,
     clock: Duration,
     stage: Stage,
+    /// Whether it has started without the hash of its last entry. It then fetches before it follows, which compares the states.
+    ///
+    /// The log is lost, and the members are rolled back within one term. If the standby met them by the term alone, it would
+    /// lay their later sales over sales that they have forgotten, and show a state that no cluster ever had.
+    must_compare: bool,
     /// Why it has stopped for good. It keeps its data.
     halt: Option<String>,
     /// The cluster that it follows, once it knows of one.
@@ -116,6 +122,7 @@ impl<C: Client> Standby<C> {
         Self {
             clock: Duration::ZERO,
             stage: if is_usable { Stage::Following } else { lacked },
+            must_compare: chain.hash().is_none(),
             halt: None,
             cluster_id,
             membership: if is_usable { membership } else { Membership::default() },
@@ -151,6 +158,12 @@ impl<C: Client> Standby<C> {
             Input::Message(link, message) => {
                 if self.sources.note_heard(link, self.clock) {
                     self.handle_message(link, message);
+                }
+            }
+            Input::Arriving(link) => {
+                if self.sources.note_heard(link, self.clock) && self.sources.current() == Some(link)
+                {
+                    self.sources.note_satisfied(self.clock);
                 }
             }
             Input::LinkLost(link, why) => self.close(link, &why),
@@ -381,6 +394,12 @@ impl<C: Client> Standby<C> {
             (Some(Choice::Pass(why)), _) => return self.close(link, why),
             (Some(_), Stage::Lacking(at_least)) => at_least,
             (Some(Choice::Fetch), Stage::Following) => wanted,
+            (Some(_), Stage::Following) if self.must_compare => {
+                if through < self.chain.last().index {
+                    return self.close(link, "it has yet to reach this standby's revision");
+                }
+                self.chain.last().index
+            }
             (Some(_), _) => {
                 self.sources.take(link, self.clock);
                 (self.has_met, self.room) = (false, 0);
@@ -477,7 +496,7 @@ impl<C: Client> Standby<C> {
         self.close_all("a state has been fetched");
         source.inspect(|it| self.sources.note_fetched(*it, None));
         if is_proved && self.may_install(position.index) {
-            self.stage = Stage::Installing(hash);
+            self.stage = Stage::Installing((position, hash));
             self.outputs.push(Output::Install { position, hash });
         } else {
             self.stage = Stage::Lacking(self.chain.last().index.max(self.applied));
@@ -486,15 +505,16 @@ impl<C: Client> Standby<C> {
     }
 
     fn handle_installed(&mut self, position: Option<Position>) {
-        let Stage::Installing(hash) = self.stage else { unreachable!("none was begun") };
-        let Some(position) = position else {
+        let Stage::Installing((fetched, hash)) = self.stage else { unreachable!("none was begun") };
+        // The store keeps a sound state that ends at the same entry, and the fetch has compared the two.
+        let Some(position) = position.or((fetched.index == self.applied).then_some(fetched)) else {
             self.stage = Stage::Lacking(self.chain.last().index.max(self.applied));
             return;
         };
-        if position != self.chain.last() {
+        if (position, hash) != (self.chain.last(), self.chain.hash()) {
             self.chain.reset(position, hash);
         }
-        (self.stage, self.snapshot) = (Stage::Following, position.index);
+        (self.stage, self.snapshot, self.must_compare) = (Stage::Following, position.index, false);
     }
 
     fn handle_break(&mut self, link: LinkId, why: &Break) {

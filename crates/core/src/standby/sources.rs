@@ -16,6 +16,8 @@ use super::{LinkId, Output};
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A source that neither confirms what we have nor sends more for this long is failing.
 const STARVING_MAX: Duration = Duration::from_secs(2);
+/// After this long it is given up even for a fetch. The others have all been tried by then.
+const STARVED_FOR: Duration = Duration::from_secs(10);
 /// Such a source is not preferred to one that works for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 /// While all is well, a source that may be better is tried about this often.
@@ -197,6 +199,10 @@ impl Sources {
         let lacks_entries =
             last.is_some_and(|last| theirs.base > last || self.listed[source].lacks_entries);
         if let Some((current, ours)) = self.current.zip(self.standing()) {
+            // A source that is cut off from the members keeps its link, and its log, for ever.
+            if lacks_entries && theirs.leader.is_some() && now > self.satisfied_at + STARVED_FOR {
+                return Choice::Fetch;
+            }
             let is_earlier =
                 (theirs.is_leader, source) < (ours.is_leader, self.links[&current].source);
             let is_sound = theirs.leader.is_some() && theirs.is_ready;

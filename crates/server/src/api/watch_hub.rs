@@ -283,7 +283,12 @@ impl WatchHub {
         if base.index != wanted.first() {
             return None;
         }
-        Some(match base_entry::fetch(handshake, base).await {
+        let status = self.backend.status.latest();
+        let fetched = match status.standby {
+            Some(_) => base_entry::fetch_as_standby(handshake, &status, base).await,
+            None => base_entry::fetch(handshake, base).await,
+        };
+        Some(match fetched {
             Ok(entry) => wanted.read_from(&[entry?]),
             Err(why) => Err(Failure::Unavailable(format!("no other member answers: {why}"))),
         })

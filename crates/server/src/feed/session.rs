@@ -81,7 +81,7 @@ pub(super) async fn run(
     let (outgoing, frames) = mpsc::unbounded_channel();
     let (requests, arrived) = mpsc::unbounded_channel();
     let mut listing = None;
-    let carry = link.carry(frames, |message| {
+    let take = |message| {
         match message {
             Message::Signal(Signal::Follow(after)) => {
                 listing = Some(source.backend.status.list_as_fed(&guest.hello.name));
@@ -97,7 +97,8 @@ pub(super) async fn run(
         }
         session.changed.notify_one();
         Ok(())
-    });
+    };
+    let carry = link.carry(frames, take, || ());
     let serve = async move {
         tokio::select! {
             ended = session.send_entries(&outgoing, standing) => ended,

@@ -91,17 +91,23 @@ impl StandbyLink {
     }
 
     /// Sends each of the `outgoing` frames and then drops it, and passes on each message that arrives. It ends without an error once
-    /// the last frame has been sent.
+    /// the last frame has been sent. `on_part` is told whenever a read leaves a message incomplete.
     pub async fn carry<F: AsRef<[u8]>>(
         self,
         mut outgoing: mpsc::UnboundedReceiver<F>,
         mut on_message: impl FnMut(Message) -> io::Result<()>,
+        on_part: impl Fn(),
     ) -> io::Result<()> {
         let ((mut reader, mut writer), mut frames) = (tokio::io::split(self.stream), self.frames);
         let read = async {
             loop {
-                let body = receive(&mut reader, &mut frames, IDLE_MAX).await?;
-                on_message(Message::decode(body).map_err(invalid)?)?;
+                while let Some(body) = frames.take()? {
+                    on_message(Message::decode(body).map_err(invalid)?)?;
+                }
+                if frames.buffered_bytes() > 0 {
+                    on_part();
+                }
+                timeout(IDLE_MAX, frames.fill(&mut reader)).await??;
             }
         };
         let write = async {

@@ -19,14 +19,14 @@ const FILE_NAME: &str = "STANDBY";
 pub struct StandbyRecord {
     /// The last entry of a state that was fetched or restored, and its hash. The log does not have that entry.
     pub anchor: Option<(Position, u64)>,
-    /// The cluster to follow, until a state has been fetched from it. Without this, it is that of the state.
+    /// The cluster of the state, so that a standby which loses its state takes no other cluster's.
     pub follows: Option<u64>,
     /// Whether a restore from the archive may be unfinished, so that it should be continued.
     pub is_restoring: bool,
 }
 
 impl StandbyRecord {
-    /// Returns `None` if the directory is no standby's. Damaged contents cost only the anchor.
+    /// Returns `None` if the directory is no standby's. Damaged contents cost only what they would have proved.
     pub fn read(data_dir: &Path) -> io::Result<Option<Self>> {
         match fs::read(data_dir.join(FILE_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),

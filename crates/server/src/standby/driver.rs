@@ -414,7 +414,7 @@ impl Driver {
                     tell(Input::Message(link, message));
                     Ok(())
                 };
-                connection.carry(frames, pass_on).await
+                connection.carry(frames, pass_on, || tell(Input::Arriving(link))).await
             };
             if let Err(error) = carried.await {
                 let has_hung_up = error.kind() == std::io::ErrorKind::UnexpectedEof;
@@ -455,7 +455,9 @@ impl Driver {
     /// The record is saved afterwards, since until then it may name another cluster than the state's.
     fn install(&mut self, position: Position, hash: Option<u64>) {
         self.applier.install(self.work.fetched.take().expect("a state has been fetched"));
-        let record = StandbyRecord { anchor: hash.map(|it| (position, it)), ..Default::default() };
+        let (anchor, follows) =
+            (hash.map(|it| (position, it)), Some(self.core.status().cluster_id));
+        let record = StandbyRecord { anchor, follows, ..Default::default() };
         let (data_dir, mut applied) = (self.config.data_dir.clone(), self.applied.subscribe());
         self.background.spawn(async move {
             if applied.wait_for(|it| *it >= position.index.0).await.is_ok()

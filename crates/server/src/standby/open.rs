@@ -133,7 +133,8 @@ pub(super) fn open(
             "this data directory has a state that is no standby's: start the standby on an empty one",
         ));
     }
-    let kept = StandbyRecord { is_restoring: false, ..record.unwrap_or_default() };
+    let follows = membership.cluster_id().or(record.and_then(|it| it.follows));
+    let kept = StandbyRecord { is_restoring: false, follows, ..record.unwrap_or_default() };
     if record != Some(kept) {
         kept.save(&config.data_dir)?;
     }
@@ -160,7 +161,7 @@ pub(super) fn open(
         limits: config.for_core(),
         seed: fastrand::u64(..),
     };
-    let (policy, follows) = (store.policy(), kept.follows);
+    let policy = store.policy();
     let found = standby::Found { applied, policy, membership, terms, hashes, follows };
     let (core, corruptions) = (Standby::new(standby_config, found), damage.is_some().into());
     Ok(Opened { core, log, store: Arc::new(store), corruptions })

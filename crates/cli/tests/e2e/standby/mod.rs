@@ -326,6 +326,49 @@ async fn a_standby_halts_at_another_cluster_or_another_history_and_keeps_its_dat
 }
 
 #[tokio::test]
+async fn a_standby_that_has_lost_its_log_or_its_state_still_takes_no_other_history() {
+    let (mut cluster, other) = (Cluster::start(1, "").await, Cluster::start(1, "").await);
+    let mut standby = start(&cluster, 1, &peers(&cluster.nodes), "");
+    ready(&standby).await;
+    let (member, old) = (&mut cluster.nodes[0], cluster.dir.path().join("old"));
+    member.stop().await;
+    copy(&member.data_dir, &old).await;
+    member.start();
+    sell(member, "slot", "ada").await;
+    assert_eq!(owner(&standby, "slot").await.unwrap().0, "ada");
+    standby.stop().await;
+    fs::remove_dir_all(standby.data_dir.join("log")).unwrap();
+
+    // The second sale has the term and the revision of the first.
+    member.kill();
+    member.wipe();
+    copy(&old, &member.data_dir).await;
+    member.recover("--adopt").await.unwrap();
+    member.start();
+    sell(member, "slot", "ben").await;
+    sell(member, "other", "ben").await;
+    standby.start();
+    await_halt(&standby, "has another history").await;
+
+    standby.stop().await;
+    fs::remove_dir_all(standby.data_dir.join("state")).unwrap();
+    standby.flags = format!("--standby-of {}", other.nodes[0].peer);
+    standby.start();
+    await_halt(&standby, "belongs to another cluster").await;
+}
+
+#[tokio::test]
+async fn a_new_standby_serves_a_watch_from_the_revision_of_its_state() {
+    let mut cluster = Cluster::start(1, "").await;
+    cluster.write(1, 10).await;
+    let standby = start(&cluster, 1, &peers(&cluster.nodes), "");
+    ready(&standby).await;
+    let from = cluster.acknowledged["key/000000"].0;
+    let options = WatchOptions::new().with_prefix().with_start_revision(from);
+    assert_sees(&mut watch(&standby, "key/", options).await, &cluster, from).await;
+}
+
+#[tokio::test]
 async fn a_new_standby_starts_from_the_archive_or_else_from_its_source() {
     let place = tempfile::tempdir().unwrap();
     let archive = place.path().join("archive").display().to_string();
