@@ -108,8 +108,18 @@ class Auditor:
             require(unleased == model, lambda: f"{n} at {revision} differs in {sorted(map(key_of, {*unleased} ^ {*model}))[:9]}")
             require(rows == first, f"{n} and {listings[0][0]} have other leased rows at {revision}")
             self.check_counts(n, revision, list(map(key_of, rows)))
+            self.check_lookups(n, revision, unleased)
             self.done["listings"] += 1
         return len(listings)
+
+    def check_lookups(self, n: Node, revision: int, rows: list[bytes]) -> None:
+        """A state that has outgrown its cache finds single keys in another way than it lists them."""
+        keys = [name(self.draw.randrange(self.ledger.next_new)) for _ in range(120)]
+        if reply := n.etcd.call("KV/Txn", txn(*(encode((1, encode((1, key), LOCAL, (4, revision)))) for key in keys))):
+            listed = {key_of(row): [row] for row in rows}
+            for key, found in zip(keys, reply.subs(3), strict=True):
+                require(found.sub(1).fields.get(2) == listed.get(key), f"{n} looks {key!r} up wrongly at {revision}")
+            self.done["lookups"] += len(keys)
 
     def check_counts(self, n: Node, revision: int, keys: list[bytes]) -> None:
         for _ in range(8):
@@ -223,7 +233,7 @@ ALL = f"{RETURNS} kill_all fill_disk rebuild damage_table back_up compact"
 @case("rows-with-a-short-history", faults=ALL, history_retention="4s", scrub_rate="64MiB")
 @case("rows-through-an-upgrade", faults=ALL, is_upgraded=True, scrub_rate="64MiB")
 def rows_through(rig: Rig, faults: str, is_upgraded: bool = False, **flags: str) -> str:
-    """One client puts, deletes and leases among 60,000 keys on nodes that fail in turn, most with tiny memtables. Every listing and count, at any
+    """One client puts, deletes and leases among 60,000 keys on nodes that fail in turn, most with tiny memtables. Every listing, lookup and count, at any
     revision, must be the model's. So must those of a restored backup and of a recovered disk. ROWS_SEED repeats a seed, and ROWS_SECONDS makes a soak."""
     seed, new = os.environ.get("ROWS_SEED") or str(random.randrange(1 << 30)), rig.binary
     print("seed", seed)

@@ -141,6 +141,39 @@ fn every_view_finds_its_own_records() {
     every_view_finds_its_own_records_through_flushes_compactions_and_lack_of_memory();
 }
 
+/// A compaction ends a table wherever that is full. The large values make it do so between the two versions of each slot,
+/// and leave nothing in the first of the two tables that the old view may show.
+#[test]
+fn an_old_view_finds_a_version_that_lies_in_the_next_table_of_its_level() {
+    let mut rig = Rig::new(0);
+    let key = |number: u8, end: &str| format!("k{number}/{end}").into_bytes();
+    let mut large = vec![0; 150 << 10];
+    rig.rng.fill(&mut large);
+    let write = |records: &[(&str, &[u8])]| {
+        let mut batch = Batch::default();
+        for number in 0..10 {
+            for (end, value) in records {
+                batch.record(&key(number, end), value);
+            }
+        }
+        rig.rocks.write(&batch, Index(0)).unwrap();
+        rig.rocks.flush_and_wait().unwrap();
+        rig.rocks.view()
+    };
+    let old = write(&[("slot", b"alice")]);
+    let new = write(&[("a", &large), ("b", b""), ("c", &large), ("slot", b"bob")]);
+    rig.rocks.compact_all();
+    rig.keep_up(ANY);
+    let tables = rig.rocks.db().live_files().unwrap();
+    assert!(tables.windows(2).any(|it| it[0].end_key == it[1].start_key));
+    for (view, owner) in [(old, &b"alice"[..]), (new, b"bob")] {
+        for slot in (0..10).map(|number| key(number, "slot")) {
+            assert_eq!(view.get(&slot).unwrap().as_deref(), Some(owner));
+            assert!(view.is_answered_by_resident_tables(&slot));
+        }
+    }
+}
+
 #[test]
 fn a_damaged_table_gives_the_right_record_or_an_error() {
     let mut errors = 0;

@@ -100,11 +100,7 @@ impl Resident {
         let Some(listing) = listing.filter(|it| it.serves(sequence)) else {
             return Ok(Answer::Unknown);
         };
-        for run in &listing.runs {
-            let table = run.get(run.partition_point(|table| *table.last_key < *key));
-            let may_show =
-                |it: &&Arc<Listed>| *it.first_key <= *key && is_shown(it.first_sequence, sequence);
-            let Some(table) = table.filter(may_show) else { continue };
+        for table in listing.tables_around(key).filter(|it| is_shown(it.first_sequence, sequence)) {
             let answer = match table.resident.get() {
                 Some(table) => table.get(key, sequence)?,
                 None => Answer::Unknown,
@@ -238,6 +234,17 @@ impl Listing {
 
     fn tables(&self) -> impl DoubleEndedIterator<Item = &Arc<Listed>> {
         self.runs.iter().flatten()
+    }
+
+    /// Those between whose ends `key` lies, from the newest to the oldest.
+    ///
+    /// A level may have several, since a compaction ends a table even between two versions of a key. If the first has only
+    /// Bob's later booking, an old view must find Alice's in the next.
+    fn tables_around<'a>(&'a self, key: &'a [u8]) -> impl Iterator<Item = &'a Arc<Listed>> {
+        self.runs.iter().flat_map(move |run| {
+            let rest = &run[run.partition_point(|table| *table.last_key < *key)..];
+            rest.iter().take_while(move |table| *table.first_key <= *key)
+        })
     }
 
     /// Does `work` for those of the tables that are due which it `chooses`, from the top down.
