@@ -1,4 +1,4 @@
-"""Certificates from common tools, small cloud volumes, shares without hard links, and tools that run as containers."""
+"""Certificates from common tools, small cloud volumes, volumes without hard links or direct I/O, and tools that run as containers."""
 
 import contextlib
 import os
@@ -20,6 +20,17 @@ ONE_UNIT = "/C=NO/O=Example/OU=Ops"
 NO_HARD_LINKS = """#include <errno.h>
 int link(const char *from, const char *to) { errno = EOPNOTSUPP; return -1; }
 int linkat(int a, const char *from, int b, const char *to, int flags) { errno = EOPNOTSUPP; return -1; }
+"""
+NO_DIRECT_IO = """#define _GNU_SOURCE
+#include <errno.h>
+#include <linux/fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int open(const char *path, int flags, int mode) {
+    if (flags & O_DIRECT) { errno = EINVAL; return -1; }
+    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+int open64(const char *path, int flags, int mode) { return open(path, flags, mode); }
 """
 
 
@@ -201,13 +212,14 @@ def tools_keep_to_their_cgroup(rig: Rig) -> str:
     return words
 
 
-@case("volumes-without-hard-links")
-def volumes_without_hard_links(rig: Rig) -> str:
-    """No node's volume has hard links, like a share of Azure Files. Both kinds of backup, a return from behind the log, a new disk and
-    a recovery must all work, and keep every sale."""
+@case("volumes-without-hard-links", refusals=NO_HARD_LINKS)
+@case("volumes-without-direct-io", refusals=NO_DIRECT_IO)
+def plain_volumes(rig: Rig, refusals: str) -> str:
+    """No node's volume has hard links, like a share of Azure Files, or none has direct I/O, like tmpfs before Linux 6.6. Both kinds of backup,
+    a return from behind the log, a new disk and a recovery must all work, and keep every sale."""
     nodes = first, away, new = rig.nodes(3)
-    (source := rig.root / "no_links.c").write_text(NO_HARD_LINKS)
-    sh("gcc", "-shared", "-fPIC", "-o", library := rig.root / "no_links.so", source)
+    (source := rig.root / "refusals.c").write_text(refusals)
+    sh("gcc", "-shared", "-fPIC", "-o", library := rig.root / "refusals.so", source)
     wrapper = ["env", f"LD_PRELOAD={library}"] * rig.armed
     for n in nodes:
         n.wrapper = wrapper

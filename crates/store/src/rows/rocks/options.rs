@@ -1,5 +1,6 @@
 //! Turns a [`StoreConfig`] into RocksDB's options.
 
+use std::io::Read;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -7,7 +8,7 @@ use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ChecksumType, DB, DBCompressionType, Env, LogLevel,
     Options,
 };
-use tidemark_disk::{AlignedBuf, BLOCK, Disk, OpenMode, RealDisk};
+use tidemark_disk::{AlignedBuf, BLOCK};
 use tidemark_scheduler::Class;
 
 use super::{Cache, ResidentLimits, file_checksum, filters, long_keys, unwaiting, write_hook};
@@ -113,9 +114,19 @@ pub(crate) fn tune_for_scans(options: &mut Options, path: &Path) {
     // No block of rows stays in memory, so its records need no hashes of their own.
     options.set_block_protection_bytes_per_key(0);
     // The tables of 2 TB would push everything else out of the page cache.
-    let probe = RealDisk.open(&path.join("CURRENT"), OpenMode::ReadDirect);
-    let probe = probe.and_then(|file| file.read_at(0, &mut AlignedBuf::zeroed(BLOCK)));
-    options.set_use_direct_reads(probe.is_ok());
+    options.set_use_direct_reads(is_read_directly(&path.join("CURRENT")));
+}
+
+/// RocksDB fails on a file system without direct I/O. `RealDisk` cannot tell, since it quietly uses the page cache there.
+fn is_read_directly(file: &Path) -> bool {
+    let mut options = std::fs::File::options();
+    options.read(true);
+    #[cfg(target_os = "linux")]
+    std::os::unix::fs::OpenOptionsExt::custom_flags(
+        &mut options,
+        rustix::fs::OFlags::DIRECT.bits().cast_signed(),
+    );
+    options.open(file).and_then(|mut it| it.read(&mut AlignedBuf::zeroed(BLOCK))).is_ok()
 }
 
 /// The options of the live database.
