@@ -10,7 +10,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 |---|---|
 | [An old, copied or empty disk was believed](#an-old-copied-or-empty-disk-was-believed) | 55 |
 | [Damage or an error was taken for absence, or cost more than it had to](#damage-or-an-error-was-taken-for-absence-or-cost-more-than-it-had-to) | 40 |
-| [A check was too weak, or missing](#a-check-was-too-weak-or-missing) | 19 |
+| [A check was too weak, or missing](#a-check-was-too-weak-or-missing) | 20 |
 | [Steps were made durable in the wrong order, or not at all](#steps-were-made-durable-in-the-wrong-order-or-not-at-all) | 27 |
 | [What one path knew did not reach another](#what-one-path-knew-did-not-reach-another) | 30 |
 | [Two calls or messages crossed](#two-calls-or-messages-crossed) | 27 |
@@ -20,8 +20,8 @@ The index is by main cause. It is model-labelled, from each file's title and the
 | [Room on the disk was guessed](#room-on-the-disk-was-guessed) | 23 |
 | [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 34 |
 | [A clock or a duration was trusted](#a-clock-or-a-duration-was-trusted) | 13 |
-| [Another program did not do what we assumed](#another-program-did-not-do-what-we-assumed) | 36 |
-| [Input or the surroundings were other than expected](#input-or-the-surroundings-were-other-than-expected) | 16 |
+| [Another program did not do what we assumed](#another-program-did-not-do-what-we-assumed) | 37 |
+| [Input or the surroundings were other than expected](#input-or-the-surroundings-were-other-than-expected) | 17 |
 | [Two versions met](#two-versions-met) | 9 |
 | [A status, a message or the manual said the wrong thing](#a-status-a-message-or-the-manual-said-the-wrong-thing) | 30 |
 | [The test was wrong](#the-test-was-wrong) | 8 |
@@ -131,6 +131,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 - [A standby without its log mixed two histories](a-standby-without-its-log-mixed-two-histories.md)
 - [A backup took another buyer's record from its base](a-backup-took-another-buyers-record-from-its-base.md)
+- [A base was added without an object that had gone meanwhile](a-base-was-added-without-an-object-that-had-gone.md)
 - [A CRC took one value for another](a-crc-took-one-value-for-another.md)
 - [After an upgrade, a CRC was compared with a hash](a-crc-was-compared-with-a-hash.md)
 - [A leader sent an entry again and again that its memory had corrupted](a-leader-resent-a-corrupt-entry.md)
@@ -455,6 +456,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [Through a shared proxy, a watch outlasts its right](a-shared-proxy-outlasts-a-revocation.md)
 - [A stopping node made etcd's Go client apply a write twice](a-stopping-node-doubled-writes.md)
 - [A watch of a missing span was silent in Python's client](a-watch-of-a-missing-span-was-silent.md)
+- [An old view missed a row that lay in the next table](an-old-view-missed-a-row-in-the-next-table.md)
 - [An openraft log could not be salvaged from its snapshot on](an-openraft-log-could-not-be-salvaged.md)
 - [An openraft log that was salvaged from its snapshot's end did not start](an-openraft-salvage-from-the-snapshots-end-did-not-start.md)
 - [An oversized watch silenced the proxy's other watches](an-oversized-watch-silences-the-proxy.md)
@@ -477,7 +479,6 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 ## Input or the surroundings were other than expected
 
-- [Faults that users of other stores have reported](faults-of-ordinary-use.md)
 - [A closed standard output changed a command's outcome](a-closed-output-changed-the-outcome.md)
 - [A disk without a size got no base](a-disk-without-a-size-got-no-base.md)
 - [A backup that got SIGHUP left its files](a-hung-up-backup-left-its-files.md)
@@ -488,6 +489,8 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [A SIGHUP in a node's first 20 ms killed it](an-early-reload-killed-a-node.md)
 - [A member with an https URL was added in plain text](an-https-member-was-added-in-plain-text.md)
 - [Collected files stayed on the disk once the trash was removed](collected-files-stayed-once-the-trash-was-removed.md)
+- [Faults that users of other stores have reported](faults-of-ordinary-use.md)
+- [No checkpoint opened on a file system without direct I/O](no-checkpoint-opened-without-direct-io.md)
 - [`recover DIR/` used another runtime directory than its node](recover-used-another-runtime-directory.md)
 - [`restore` deleted a backup that lay in `DIR/state`](restore-deleted-its-backup.md)
 - [Three kinds of setting were dropped or misread](settings-were-dropped-without-a-word.md)

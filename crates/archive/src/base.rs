@@ -155,6 +155,7 @@ impl BaseUpload {
         let (deleted, stored) = (this.delete_work(), stored?);
         let base = this.checkpoint.lock().expect("a backup has a checkpoint");
         assert_eq!(base.index, stored.listing().progress.position.index);
+        this.archive.check_has_objects(&stored)??;
         let object = this.put(stored.encode().into()).map_err(ArchiveError::Unavailable)?;
         deleted.map(|()| Base {
             bytes: stored.listing().bytes(),
@@ -233,6 +234,7 @@ impl Archive {
     /// The outer error says that the store does not answer, and the inner one names an object that `stored` needs.
     ///
     /// A bucket's own rule deletes objects after 30 days. If each base took them over from the one before, none would ever be whole again.
+    /// Nor is one whole if the store loses an object while it is under way.
     fn check_has_objects(
         &self,
         stored: &StoredBackup,
@@ -244,8 +246,11 @@ impl Archive {
         for wanted in names.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
             let mut found = patiently(|| self.bucket.names(&folder_of(&wanted[0])))?;
             found.sort_unstable();
-            if let Some(missing) = wanted.iter().find(|it| found.binary_search(it).is_err()) {
-                return Ok(Err(ArchiveError::Missing(missing.clone())));
+            // A listing may lack what has just been sent.
+            for unlisted in wanted.iter().filter(|it| found.binary_search(it).is_err()) {
+                if !patiently(|| self.bucket.has(unlisted))? {
+                    return Ok(Err(ArchiveError::Missing(unlisted.clone())));
+                }
             }
         }
         Ok(Ok(()))

@@ -14,7 +14,7 @@ use tidemark_kv::{Command, MarkTime, Request};
 use tidemark_log::{Entry, Index};
 use tidemark_store::{Donors, StateReply, StateRequest, Store, StoreConfig, ValueRequest};
 
-use crate::format::{manifest_name, span_name};
+use crate::format::{BASES, manifest_name, span_name};
 use crate::{
     Archive, ArchiveError, Ledger, Location, Seal, Until, Writer, WriterConfig, unix_millis,
 };
@@ -86,6 +86,7 @@ struct Declining {
     log: Listed,
     store: Store,
     declines: AtomicU64,
+    on_decline: Box<dyn Fn() + Send + Sync>,
     given_values: AtomicU64,
 }
 
@@ -93,7 +94,10 @@ impl Donors for Declining {
     fn ask(&self, _: usize, request: &StateRequest) -> Result<StateReply, String> {
         let decline = || self.declines.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1)).is_ok();
         match request {
-            StateRequest::Checkpoint(..) if decline() => return Err("not now".to_owned()),
+            StateRequest::Checkpoint(..) if decline() => {
+                (self.on_decline)();
+                return Err("not now".to_owned());
+            }
             StateRequest::Values(_, ValueRequest::Values(wanted)) => {
                 self.given_values.fetch_add(wanted.len() as u64, SeqCst);
             }
@@ -113,35 +117,50 @@ impl Ledger for Declining {
     }
 }
 
+/// Takes one base of 100 values. Returns whether it was added, and how many values were sent. The archive must be sound.
+fn base_after_declines(declines: u64, on_decline: fn(&Path)) -> (bool, u64) {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::upgraded());
+    for number in 0..100 {
+        model.run(&put(format!("key{number}"), vec![number; 1000])).unwrap();
+    }
+    let store = Store::open(&dir.path().join("state"), StoreConfig::small(), Arc::new(|_| true));
+    let (store, path) = (store.unwrap(), dir.path().join("archive"));
+    store.apply(&model.log).unwrap();
+    let location = Location::Directory(path.clone());
+    let (log, declines, given_values) = (Listed(model.log), declines.into(), 0.into());
+    let on_decline = Box::new(move || on_decline(&path));
+    let ledger = Arc::new(Declining { log, store, declines, on_decline, given_values });
+    let config = WriterConfig {
+        location: location.clone(),
+        seal: Seal::default(),
+        purpose: Purpose::OneBase,
+        keep: None,
+        work: dir.path().join("work"),
+        run_bytes_max: 1,
+        store: StoreConfig::small(),
+    };
+    let is_added = Writer::open(config).unwrap().run(ledger.clone(), |archiver, _| {
+        archiver.base_in_archive().map(|_| true).or(archiver.failures().next().map(|_| false))
+    });
+    assert_eq!(faults(&Archive::open(&location, Seal::default()).unwrap()), [""; 0]);
+    (is_added, ledger.given_values.load(SeqCst))
+}
+
 #[test]
 fn a_base_that_fails_goes_on_with_the_values_that_it_has_sent_but_not_for_ever() {
-    for (declines, is_taken) in [(3, true), (u64::MAX, false)] {
-        let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::upgraded());
-        for number in 0..100 {
-            model.run(&put(format!("key{number}"), vec![number; 1000])).unwrap();
-        }
-        let store =
-            Store::open(&dir.path().join("state"), StoreConfig::small(), Arc::new(|_| true));
-        let store = store.unwrap();
-        store.apply(&model.log).unwrap();
-        let (log, declines, given_values) = (Listed(model.log), declines.into(), 0.into());
-        let ledger = Arc::new(Declining { log, store, declines, given_values });
-        let location = Location::Directory(dir.path().join("archive"));
-        let config = WriterConfig {
-            location: location.clone(),
-            seal: Seal::default(),
-            purpose: Purpose::OneBase,
-            keep: None,
-            work: dir.path().join("work"),
-            run_bytes_max: 1,
-            store: StoreConfig::small(),
-        };
-        let outcome = Writer::open(config).unwrap().run(ledger.clone(), |archiver, _| {
-            archiver.base_in_archive().map(|_| true).or(archiver.failures().next().map(|_| false))
-        });
-        assert_eq!((outcome, ledger.given_values.load(SeqCst)), (is_taken, 100));
-        assert_eq!(faults(&Archive::open(&location, Seal::default()).unwrap()), [""; 0]);
-    }
+    assert_eq!(base_after_declines(3, |_| {}), (true, 100));
+    assert_eq!(base_after_declines(u64::MAX, |_| {}), (false, 100));
+}
+
+#[test]
+fn a_base_is_not_added_if_an_object_has_gone_between_its_tries() {
+    let delete_values = |archive: &Path| {
+        let paths_in = |folder: &Path| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+        let objects = paths_in(&archive.join(BASES)).flat_map(|folder| paths_in(&folder));
+        fs::remove_file(objects.max_by_key(|it| it.metadata().unwrap().len()).unwrap()).unwrap();
+    };
+    assert!(!base_after_declines(1, delete_values).0);
+    base_after_declines(1, |archive| fs::remove_dir_all(archive.join(BASES)).unwrap());
 }
 
 fn faults(archive: &Archive) -> Vec<String> {
