@@ -28,7 +28,10 @@ The other two fixes only report or refuse more, and are not in a model.
 ## The restored relaxed leader
 
 A leader that wins in doubt now begins the reported loss at the first of its own proposals that no other voter holds and that it does not know to be committed (the mutant `ReportLossAfterProposals`).
-After an ordinary power cut, the range may therefore begin a few revisions early, among writes that have survived. The reused revision itself cannot be prevented.
+The reused revision itself cannot be prevented.
+
+We first did that for every such leader, and thought a wider range harmless. A tester then saw seven surviving writes in the range after a plain power cut on all nodes, and our own recorder took them for reused revisions.
+So would any client that was written for the last release. Now only a leader that has not lost power itself widens the range. One that was restored and then rebooted looks just like that plain power cut, and stays unreported.
 
 ## The second recovery
 

@@ -196,9 +196,13 @@ impl Replica {
     ///
     /// In the example above, A is restarted before B and C are back, or C's disk is gone. Entry 10 may then be the last copy
     /// of a synced write, so it stays. Revision 10 names two sales, and only the report can tell the first buyer.
+    ///
+    /// A leader that has lost power itself reports none. After every power cut on all nodes, the range would otherwise
+    /// hold writes that have survived, and clients could no longer take its revisions for unused.
     pub(super) fn report_unshared_proposals(&mut self) {
         mutant!(ReportLossAfterProposals => return);
-        let Some(first) = self.first_own_proposal() else { return };
+        let has_kept_power = self.cx.identity.doubt.ack_mark().is_none();
+        let Some(first) = self.first_own_proposal().filter(|_| has_kept_power) else { return };
         let (cx, last) = (&self.cx, self.cx.last());
         let others = cx.membership().voters().filter(|it| it.disk != cx.disk());
         let ends = others.filter_map(|it| Some(cx.status_of(it)?.last));

@@ -213,6 +213,31 @@ pub fn a_restored_relaxed_leader_reuses_no_revision_of_a_write_that_a_power_cut_
     catches(Mutant::FollowAlone, Promise::Linearizability, &lazy(3), |world| run(world, false));
 }
 
+/// The leader's disk has its last writes, and the others have lost power before they got them.
+#[test]
+fn a_power_cut_on_all_nodes_reports_no_revision_that_is_still_in_use() {
+    heals(&Plan::plain(Relaxed, 3), |world| {
+        let all @ [leader, ..] = world.come_to_rest::<3>()?;
+        world.network.drop_if(|_, _, it| is_append(it));
+        world.request(leader, RequestKind::Put);
+        world.run_for(ELECTION_TICKS / 2 * TICK)?;
+        world.switch_off(&all)?;
+        world.network.remove_filter();
+        world.restart(&all, Stop::PowerLoss, &[])?;
+        let kept = world.last(leader);
+        world.run_for(2 * A_WHILE)?;
+        let is_in_use =
+            world.history.committed_at(kept.index).any(|it| it.entry.position() == kept);
+        let is_reported = world.node(leader).identity().losses.covering(kept.index).is_some();
+        require!(
+            !(is_in_use && is_reported),
+            Voids,
+            "{kept} has survived, and is reported as lost"
+        );
+        Ok(())
+    });
+}
+
 /// It cannot tell its new entries from the last copies of synced writes, so it keeps them.
 #[test]
 pub fn a_restored_relaxed_leader_that_was_restarted_reports_the_revisions_that_it_has_reused() {
