@@ -1,4 +1,4 @@
-.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz archive-fuzz standby-fuzz stored-fuzz block-fuzz adapter-fuzz
+.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz archive-fuzz snapshot-fuzz standby-fuzz stored-fuzz block-fuzz adapter-fuzz
 
 FUZZ_SECONDS ?= 600
 
@@ -26,6 +26,10 @@ record-fuzz:
 # An archive's manifests, pages and runs.
 archive-fuzz:
 	cd crates/server && cargo fuzz run --sanitizer none archive -- -max_len=1024 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
+
+# A file of `etcdctl snapshot save`. `stored-fuzz` has the list in it.
+snapshot-fuzz:
+	cd crates/server && cargo fuzz run --sanitizer none snapshot -- -max_len=600 -timeout=5 -max_total_time=$(FUZZ_SECONDS)
 
 # What a standby and its source send each other.
 standby-fuzz:
