@@ -23,4 +23,4 @@ A disk keeps its vote only at its own address, which is what tells a copy from i
 Two calls from the API server would have needed no new message. But a crash between them leaves half a move, and a repeated call could not find the id.
 
 In etcd a member serves until it restarts, so a script may update all members first. Here that would leave one voter. So no voter moves while another seat waits to vote.
-The simulator gives a machine only one address, so it does not make this change. It makes both halves.
+The simulator gives a machine only one address, so in its scenarios another machine takes the moved seat.

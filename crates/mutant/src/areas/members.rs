@@ -67,6 +67,10 @@ macro_rules! members {
             ServeBeforeDialling,
             /// A node that has stood still goes on at once.
             ServeOnWaking,
+            /// It goes on once any member's address has refused, although another member has yet to answer.
+            WakeAtAnyClosedAddress,
+            /// It goes by addresses that refused before it stood still again.
+            KeepClosedAddresses,
             /// A change of membership is acknowledged while only the leader knows that it has committed.
             AnswerChangeAtCommit,
             /// A successor that answered under a member's name counts, whatever address was dialled.

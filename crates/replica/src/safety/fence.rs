@@ -81,6 +81,7 @@ impl Fence {
 
     pub fn note_standstill(&mut self, now: u64) {
         self.woke_at = Some(now);
+        mutant!(KeepClosedAddresses => return);
         self.closed.clear();
     }
 
@@ -98,6 +99,7 @@ impl Fence {
     /// The three wake, still connected to each other, and would sell a slot before they had redialled.
     pub fn is_waking(&self, cx: &Context) -> bool {
         mutant!(ServeOnWaking => return false);
+        mutant!(WakeAtAnyClosedAddress => if !self.closed.is_empty() { return false });
         self.woke_at.filter(|at| cx.now < at + cx.config.listen_ticks).is_some_and(|at| {
             let mut others = cx.membership().members.iter().filter(|it| it.name != cx.config.name);
             let is_closed = |member| {

@@ -24,6 +24,12 @@ pub fn catches(mutant: Mutant, promise: Promise, plan: &Plan, scenario: Scenario
     breaks(promise, mutant, plan, scenario);
 }
 
+/// Like [`catches`], for a mutant that the meetings would hide. The scenario must heal both with and without them.
+pub fn catches_without_meetings(mutant: Mutant, promise: Promise, plan: &Plan, scenario: Scenario) {
+    heals(plan, scenario);
+    tidemark_mutant::beside(Mutant::KeepNoMeetings, || catches(mutant, promise, plan, scenario));
+}
+
 /// Like [`catches`], for a mutant that shows only if a crash makes a node forget its latest commits.
 pub fn catches_if_commits_are_forgotten(
     mutant: Mutant,

@@ -17,6 +17,7 @@ mod last_write;
 mod leases;
 mod long_calls;
 mod machines;
+mod member_updates;
 mod membership;
 mod moves;
 mod mutants;

@@ -10,7 +10,7 @@ use tidemark_log::Mode::Strict;
 use tidemark_mutant::Mutant;
 use tidemark_replica::{MessageKind, Replica, Space, Waiting};
 
-use super::doubt::{catches, lazy};
+use super::doubt::{catches, catches_without_meetings, lazy};
 use super::recovery::new_cluster;
 use super::scenario::{A_WHILE, CAUGHT, LONG, Scenario, breaks, heals, is_append};
 use super::undetectable::{witness_returns, witness_returns_after};
@@ -569,37 +569,35 @@ fn is_campaign(message: &PeerMessage) -> bool {
 pub fn a_majority_serves_although_a_late_status_brings_an_old_record_of_terms() {
     let plan = Plan { retain_bytes: 0, snapshot_entries: 8, ..Plan::plain(Strict, 3) };
     // From cluster version 12 on, the meeting in such a status shows it to be late too.
-    tidemark_mutant::beside(Mutant::KeepNoMeetings, || {
-        catches(Mutant::TakeUpOutdatedRecord, Promise::Liveness, &plan, |world| {
-            let [leader, next, third] = world.come_to_rest()?;
-            world.isolate(&[next]);
-            world.write(leader, 40)?;
-            world.run_for(A_WHILE)?;
-            let first = Rc::new(RefCell::new(None));
-            let kept = Rc::clone(&first);
-            world.network.drop_if(move |from, to, message| {
-                if let PeerMessage::Replica(it) = message
-                    && (from, to, it.kind()) == (leader, next, MessageKind::Status)
-                    && super::scenario::status_fields(it)["directive"]["behind"].is_object()
-                {
-                    kept.borrow_mut().get_or_insert_with(|| it.clone());
-                }
-                false
-            });
-            world.isolate(&[third]);
-            world.restart(&[leader], Stop::Kill, &[])?;
-            world.isolate_only(&[third]);
-            world.await_service(next)?;
-            world.write(leader, 40)?;
-            world.run_for(A_WHILE)?;
-
-            world.isolate_only(&[leader]);
-            let late = PeerMessage::Replica(first.take().expect("it was behind"));
-            let core = &mut world.machines[next].process.as_mut().expect("it runs").core;
-            core.handle(Input::Message(&name_of(leader), late));
-            let last = world.last(next).index;
-            world.until("the third is compared", |it| it.node(third).committed().index > last)
+    catches_without_meetings(Mutant::TakeUpOutdatedRecord, Promise::Liveness, &plan, |world| {
+        let [leader, next, third] = world.come_to_rest()?;
+        world.isolate(&[next]);
+        world.write(leader, 40)?;
+        world.run_for(A_WHILE)?;
+        let first = Rc::new(RefCell::new(None));
+        let kept = Rc::clone(&first);
+        world.network.drop_if(move |from, to, message| {
+            if let PeerMessage::Replica(it) = message
+                && (from, to, it.kind()) == (leader, next, MessageKind::Status)
+                && super::scenario::status_fields(it)["directive"]["behind"].is_object()
+            {
+                kept.borrow_mut().get_or_insert_with(|| it.clone());
+            }
+            false
         });
+        world.isolate(&[third]);
+        world.restart(&[leader], Stop::Kill, &[])?;
+        world.isolate_only(&[third]);
+        world.await_service(next)?;
+        world.write(leader, 40)?;
+        world.run_for(A_WHILE)?;
+
+        world.isolate_only(&[leader]);
+        let late = PeerMessage::Replica(first.take().expect("it was behind"));
+        let core = &mut world.machines[next].process.as_mut().expect("it runs").core;
+        core.handle(Input::Message(&name_of(leader), late));
+        let last = world.last(next).index;
+        world.until("the third is compared", |it| it.node(third).committed().index > last)
     });
 }
 

@@ -10,7 +10,7 @@ use tidemark_replica::{Halt, SeededNode, Waiting};
 
 use super::doubt::{catches, lazy};
 use super::scenario::{A_WHILE, LONG, ends_in, heals};
-use crate::agenda::TICK;
+use crate::agenda::{TICK, Time};
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::DiskFault;
@@ -114,23 +114,58 @@ pub fn an_old_majority_waits_for_a_successor_that_is_slow_to_answer() {
     });
 }
 
+/// Nothing from the new cluster waits for the frozen ones, and it takes that long to answer when they wake.
+fn replace_while_frozen(
+    world: &mut World,
+    frozen: [usize; 3],
+    successors: &[usize],
+    delay: Time,
+) -> Checked {
+    let wakes_at = world.now() + 3 * A_WHILE;
+    for machine in frozen {
+        world.inject(Fault::Pause { machine, lasts: 3 * A_WHILE })?;
+    }
+    world.isolate(&frozen);
+    new_cluster(world, successors)?;
+    world.run_for(wakes_at - world.now() - 1)?;
+    for &machine in successors {
+        world.inject(Fault::Pause { machine, lasts: delay })?;
+    }
+    world.isolate_only(&[]);
+    offer_writes(world, &frozen)
+}
+
 #[test]
 pub fn an_old_majority_that_wakes_finds_its_successor_before_it_sells() {
     catches(Mutant::ServeOnWaking, Promise::OneHistory, &Plan::plain(Strict, 5), |world| {
         let [frozen @ .., seed, other] = world.come_to_rest::<5>()?;
-        let wakes_at = world.now() + 3 * A_WHILE;
+        replace_while_frozen(world, frozen, &[seed, other], 4 * TICK)
+    });
+}
+
+#[test]
+pub fn an_old_majority_that_wakes_waits_for_its_successor_although_another_address_refuses() {
+    let plan = Plan { spares: 0, ..Plan::plain(Strict, 5) };
+    catches(Mutant::WakeAtAnyClosedAddress, Promise::OneHistory, &plan, |world| {
+        let [frozen @ .., seed, off] = world.come_to_rest::<5>()?;
+        switch_off(world, &[off])?;
+        replace_while_frozen(world, frozen, &[seed], 4 * TICK)?;
+        rejoin(world, off)
+    });
+}
+
+#[test]
+pub fn an_old_majority_that_wakes_finds_a_successor_at_an_address_that_has_refused_before() {
+    let plan = Plan { spares: 0, ..Plan::plain(Strict, 5) };
+    catches(Mutant::KeepClosedAddresses, Promise::OneHistory, &plan, |world| {
+        let [frozen @ .., seed, other] = world.come_to_rest::<5>()?;
+        switch_off(world, &[seed, other])?;
         for machine in frozen {
             world.inject(Fault::Pause { machine, lasts: 3 * A_WHILE })?;
         }
-        // Nothing from the new cluster waits for them, and it is slow to answer when they wake.
-        world.isolate(&frozen);
-        new_cluster(world, &[seed, other])?;
-        world.run_for(wakes_at - world.now() - 1)?;
-        for machine in [seed, other] {
-            world.inject(Fault::Pause { machine, lasts: 4 * TICK })?;
-        }
-        world.isolate_only(&[]);
-        offer_writes(world, &frozen)
+        world.run_for(4 * A_WHILE)?;
+        replace_while_frozen(world, frozen, &[seed], 4 * TICK)?;
+        rejoin(world, other)
     });
 }
 

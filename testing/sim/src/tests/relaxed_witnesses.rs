@@ -93,6 +93,7 @@ fn keeps_its_data(twist: Twist, mutant: Option<Mutant>) -> Checked<bool> {
 
 /// Each rule must do by itself, although the leader has also forgotten its last meeting with the witness.
 fn keeps_its_data_unless(mutant: Mutant, twist: Twist) {
+    assert!(keeps_its_data(twist, None).unwrap());
     tidemark_mutant::beside(Mutant::KeepNoMeetings, || {
         assert!(keeps_its_data(twist, None).unwrap());
         if tidemark_mutant::ENABLED {

@@ -23,8 +23,7 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     let mut upgrades = Soak::run(first..first + 300, None, threads(), 1, |_| {});
     assert!(upgrades.failures.is_empty(), "{:#?}", upgrades.failures);
     upgrades.coverage.variants.merge(&soak.coverage.variants);
-    // A simulated machine has only one address. A move is a removal and an addition, which are both made.
-    // Only the scenarios give machines a priority, or promote a successor.
+    // Only the scenarios move a seat, give machines a priority, or promote a successor.
     let left_out = ["Input::Promoted", "Change::Move", "Change::HandOver", "PingMessage::Bid"];
     let mut missing = soak.coverage.variants.missing();
     missing.retain(|it| !left_out.contains(&it.as_str()));

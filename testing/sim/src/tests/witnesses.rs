@@ -6,7 +6,7 @@ use tidemark_log::Position;
 use tidemark_mutant::Mutant;
 use tidemark_replica::MessageKind;
 
-use super::doubt::catches;
+use super::doubt::{catches, catches_without_meetings};
 use super::scenario::{A_WHILE, CAUGHT, heals, is_append};
 use crate::agenda::{TICK, Time};
 use crate::checks::votes::VoteChecker;
@@ -190,10 +190,15 @@ pub fn a_witness_notices_a_trimmed_fork_by_the_rows_that_it_has_left() {
 /// The fork is between two milestones, and has left no row.
 #[test]
 pub fn a_witness_notices_a_fork_within_its_term_that_the_others_have_trimmed() {
-    catches(Mutant::KeepNoRoundSamples, Promise::Durability, &trimming(), |world| {
-        let (witness, last) = fork_within_term(world, Some(world.plan.keys))?;
-        require_halted_at(world, witness, last)
-    });
+    catches_without_meetings(
+        Mutant::KeepNoRoundSamples,
+        Promise::Durability,
+        &trimming(),
+        |world| {
+            let (witness, last) = fork_within_term(world, Some(world.plan.keys))?;
+            require_halted_at(world, witness, last)
+        },
+    );
 }
 
 /// The others keep their samples from where they last saw the witness, which is long before the fork.

@@ -42,6 +42,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::NoFence => recovery::an_old_majority_that_returns_finds_its_successor_and_sells_nothing,
         Mutant::ServeBeforeDialling => recovery::an_old_majority_waits_for_a_successor_that_is_slow_to_answer,
         Mutant::ServeOnWaking => recovery::an_old_majority_that_wakes_finds_its_successor_before_it_sells,
+        Mutant::WakeAtAnyClosedAddress => recovery::an_old_majority_that_wakes_waits_for_its_successor_although_another_address_refuses,
+        Mutant::KeepClosedAddresses => recovery::an_old_majority_that_wakes_finds_a_successor_at_an_address_that_has_refused_before,
         Mutant::InitBesideLiveCluster => recovery::no_cluster_is_made_from_a_seed_beside_a_live_one,
         Mutant::TakeAnyInvitation => staging::an_empty_disk_dials_no_other_cluster_that_invites_it,
         Mutant::JoinUnadmitted => recovery::the_remains_of_a_dead_cluster_do_not_capture_the_empty_disks_of_a_new_one,
