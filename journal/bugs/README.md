@@ -15,7 +15,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 | [What one path knew did not reach another](#what-one-path-knew-did-not-reach-another) | 30 |
 | [Two calls or messages crossed](#two-calls-or-messages-crossed) | 27 |
 | [A name or an address was taken for an identity](#a-name-or-an-address-was-taken-for-an-identity) | 23 |
-| [A right, a certificate or a secret was mishandled](#a-right-a-certificate-or-a-secret-was-mishandled) | 31 |
+| [A right, a certificate or a secret was mishandled](#a-right-a-certificate-or-a-secret-was-mishandled) | 32 |
 | [Memory or work had no bound, or the wrong one](#memory-or-work-had-no-bound-or-the-wrong-one) | 50 |
 | [Room on the disk was guessed](#room-on-the-disk-was-guessed) | 23 |
 | [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 34 |
@@ -23,7 +23,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 | [Another program did not do what we assumed](#another-program-did-not-do-what-we-assumed) | 37 |
 | [Input or the surroundings were other than expected](#input-or-the-surroundings-were-other-than-expected) | 17 |
 | [Two versions met](#two-versions-met) | 9 |
-| [A status, a message or the manual said the wrong thing](#a-status-a-message-or-the-manual-said-the-wrong-thing) | 30 |
+| [A status, a message or the manual said the wrong thing](#a-status-a-message-or-the-manual-said-the-wrong-thing) | 32 |
 | [The test was wrong](#the-test-was-wrong) | 8 |
 
 ## An old, copied or empty disk was believed
@@ -272,6 +272,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 ## A right, a certificate or a secret was mishandled
 
+- [An empty part of a subject hid its last common name](an-empty-part-hid-the-last-common-name.md)
 - [Whoever read a backup could make a token for root](a-backup-held-the-key-of-tokens.md)
 - [An operator's call was judged before its request had arrived](a-call-was-judged-before-its-request-arrived.md)
 - [A deposed leader skipped the check of rights](a-deposed-leader-skipped-the-check-of-rights.md)
@@ -514,6 +515,8 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [A node that applies a backlog says that its disk hangs](a-backlog-looked-like-a-hung-disk.md)
 - [A caller of another release went unnoticed by `init` and by the status](a-caller-of-another-release-went-unnoticed.md)
 - [A container counted as rebooted in silence](a-container-counted-as-rebooted-in-silence.md)
+- [A follower that had forked from its leader said that it was only behind](a-forked-follower-said-that-it-was-behind.md)
+- [A snapshot that lacked a value counted as a good backup](a-snapshot-without-a-value-counted-as-good.md)
 - [A node whose log failed did not say what to do](a-failed-fsync-gave-no-advice.md)
 - [`backup --local` kept quiet about entries that it left out](a-local-backup-kept-quiet-about-later-entries.md)
 - [`backup --local` refused the node that it exists for](a-local-backup-refused-the-last-node.md)

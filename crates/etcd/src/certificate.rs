@@ -6,7 +6,7 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use x509_parser::asn1_rs::Tag;
+use x509_parser::asn1_rs::{Any, Tag};
 use x509_parser::prelude::{
     ASN1Time, AttributeTypeAndValue, FromDer, X509Certificate, X509Name, X509Version,
 };
@@ -51,6 +51,7 @@ impl Fields {
     /// Returns `None` if these bytes are not a certificate in DER.
     pub fn of(certificate: &[u8]) -> Option<Self> {
         let (_, parsed) = X509Certificate::from_der(certificate).ok()?;
+        is_read_whole(parsed.subject()).then_some(())?;
         let time = |it: ASN1Time| {
             SystemTime::UNIX_EPOCH + Duration::from_secs(it.timestamp().try_into().unwrap_or(0))
         };
@@ -63,6 +64,22 @@ impl Fields {
             powers: powers(&parsed),
         })
     }
+}
+
+/// The parser ends a name, or a part of it, in silence at the first thing that it cannot read.
+///
+/// An authority signs `CN=root`, an empty part and `CN=app`, which is "app" to it and to etcd. Its holder would be root here.
+fn is_read_whole(name: &X509Name<'_>) -> bool {
+    fn inside(element: &[u8]) -> Option<Vec<&[u8]>> {
+        let (mut rest, mut all) = (Any::from_der(element).ok()?.1.data, Vec::new());
+        while !rest.is_empty() {
+            all.push(rest);
+            rest = Any::from_der(rest).ok()?.0;
+        }
+        Some(all)
+    }
+    let count = |parts: Vec<&[u8]>| parts.into_iter().map(|it| Some(inside(it)?.len())).sum();
+    inside(name.as_raw()).and_then(count) == Some(name.iter_attributes().count())
 }
 
 fn powers(certificate: &X509Certificate<'_>) -> Option<Powers> {

@@ -48,8 +48,11 @@ pub(crate) fn waiting(
     if Headway::has_hung_log(cx) {
         return Some(Waiting::LogHangs);
     }
-    if let Some(name) = cx.peers.forked(cx.now).filter(|_| cx.leader().is_none()) {
-        return Some(Waiting::Forked(name.clone()));
+    let leader = cx.leader().map(|it| &it.name);
+    if let Some(name) = cx.peers.forked(cx.now).find(|it| leader.is_none_or(|leader| leader == *it))
+    {
+        let waiting = if leader.is_some() { Waiting::ForkedFromLeader } else { Waiting::Forked };
+        return Some(waiting(name.clone()));
     }
     if cx.leader().is_none() {
         let (awaited, record) = (sole_voter::awaited(cx), sole_voter::later_record(cx));

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import signal
+import ssl
 import subprocess
 import time
 from collections import Counter
@@ -41,9 +42,20 @@ class Issued:
         stem = rig.root / f"issued-{next(rig.numbers)}"
         self.pem, self.key, settings = (Path(f"{stem}.{it}") for it in ("pem", "key", "cnf"))
         settings.write_text(f"[req]\ndistinguished_name=name\nstring_mask={mask}\n[name]\n")
-        sh(*"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -multivalue-rdn".split(), "-config", settings,
+        sh(*"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -multivalue-rdn -utf8".split(), "-config", settings,
            "-subj", subject, "-days", days, "-keyout", self.key, "-out", self.pem, *(word for it in extensions for word in ("-addext", it)),
            *(["-CA", by.pem, "-CAkey", by.key] if by else []))
+
+    def change(self, old: bytes, new: bytes, by: "Issued") -> None:
+        """Replaces some bytes with as many others, and signs it again."""
+        def element(tag: int, body: bytes) -> bytes:
+            return bytes([tag, *([len(body)] if len(body) < 128 else [0x82, *len(body).to_bytes(2, "big")])]) + body
+        der = ssl.PEM_cert_to_DER_cert(self.pem.read_text())
+        end = 8 + int.from_bytes(der[6:8], "big")
+        control(der[5] == 0x82 and old in der and len(old) == len(new), "it cannot be changed")
+        signed, algorithm = der[4:end].replace(old, new), der[end:end + 2 + der[end + 1]]
+        signature = subprocess.check_output(["openssl", "dgst", "-sha256", "-sign", by.key], input=signed)
+        self.pem.write_text(ssl.DER_cert_to_PEM_cert(element(0x30, signed + algorithm + element(3, b"\0" + signature))))
 
 
 def restart_with_tls(rig: Rig, n: Node, authority_names: str = ONE_UNIT, own_names: str = ONE_UNIT, days: int = 90) -> Issued:
@@ -86,6 +98,32 @@ def client_is_its_common_name(rig: Rig, names: str, mask: str) -> str:
     client = Issued(rig, f"{names}/CN=sales_app", "extendedKeyUsage=clientAuth", by=authority, mask=mask)
     require((answer := put_as(n, authority, client)) == "OK", answer)
     return "it is sales_app"
+
+
+@case("certificate-names-nobody-else")
+def names_nobody_else(rig: Rig) -> str:
+    """Users are on, and only the user café may write. Subjects that merely resemble that name, or have it in another place than their
+    last common name, must not be that user."""
+    n, = rig.cluster(1)
+    for words in ["user add root:secret", "user grant-role root root", "user add café --no-password", "user grant-role café root", "auth enable"]:
+        sh("etcdctl", f"--endpoints={n.address}", "--command-timeout=30s", *words.split())
+    authority = restart_with_tls(rig, n)
+    def is_allowed(subject: str, mask: str) -> bool:
+        return put_as(n, authority, Issued(rig, subject, "extendedKeyUsage=clientAuth", by=authority, mask=mask)) == "OK"
+    for mask in "utf8only", "MASK:0x802":
+        for subject in "/CN=café", "/CN=other/CN=café", "/CN=café/OU=Ops", "/OU=Ops+CN=café":
+            require(is_allowed(subject, mask), f"{subject} is refused as {mask}")
+        # In UTF-16, the last has the bytes of "root".
+        for subject in "/CN=café/CN=other", "/OU=café", "/OU=root/CN=other", "/CN=café ", "/CN=Café", "/CN=other,CN=root", "/CN=\u726f\u6f74":
+            require(not is_allowed(subject, mask), f"{subject} is allowed as {mask}")
+    # The unit becomes an empty part and a shorter unit. For etcd, and for an authority in Go that checks what it signs, this is "other".
+    client = Issued(rig, "/CN=root/OU=xxxx/CN=other", "extendedKeyUsage=clientAuth", by=authority)
+    client.change(bytes.fromhex("310d 300b 060355040b 0c04 78787878"), bytes.fromhex("3100 310b 3009 060355040b 0c02 7878"), authority)
+    require(put_as(n, authority, client) != "OK", "a name with an empty part is taken for its first common name")
+    client.change(bytes.fromhex("3100 310b 3009 060355040b 0c02 7878"), bytes.fromhex("310d 300b 060355040b 0c04 78787878"), authority)
+    client.change(b"other", "café".encode(), authority)
+    control(put_as(n, authority, client) == "OK", "no changed certificate is accepted")
+    return "only its last common name counts"
 
 
 @case("certificate-with-two-units-expires")
@@ -212,15 +250,19 @@ def tools_keep_to_their_cgroup(rig: Rig) -> str:
     return words
 
 
+def refusing(rig: Rig, refusals: str) -> list[str]:
+    (source := rig.root / "refusals.c").write_text(refusals)
+    sh("gcc", "-shared", "-fPIC", "-o", library := rig.root / "refusals.so", source)
+    return ["env", f"LD_PRELOAD={library}"] * rig.armed
+
+
 @case("volumes-without-hard-links", refusals=NO_HARD_LINKS)
 @case("volumes-without-direct-io", refusals=NO_DIRECT_IO)
 def plain_volumes(rig: Rig, refusals: str) -> str:
     """No node's volume has hard links, like a share of Azure Files, or none has direct I/O, like tmpfs before Linux 6.6. Both kinds of backup,
     a return from behind the log, a new disk and a recovery must all work, and keep every sale."""
     nodes = first, away, new = rig.nodes(3)
-    (source := rig.root / "refusals.c").write_text(refusals)
-    sh("gcc", "-shared", "-fPIC", "-o", library := rig.root / "refusals.so", source)
-    wrapper = ["env", f"LD_PRELOAD={library}"] * rig.armed
+    wrapper = refusing(rig, refusals)
     for n in nodes:
         n.wrapper = wrapper
     fill(rig.boot(nodes)[0], 8)

@@ -119,7 +119,7 @@ fn donors(cx: &Context) -> Vec<DiskId> {
     let mut statuses = cx.membership().voters().filter_map(|voter| cx.status_of(voter));
     let may_extend = cx.raft.leader().is_none()
         && !cx.identity.doubt.reaches_beyond(cx.last())
-        && cx.peers.forked(cx.now).is_none()
+        && cx.peers.forked(cx.now).next().is_none()
         && !statuses.any(|status| status.has_leader)
         && is_quorum(expected_voices(cx));
     if !may_extend {

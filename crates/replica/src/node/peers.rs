@@ -39,8 +39,8 @@ pub(crate) struct Peers {
     heard_at: BTreeMap<DiskId, u64>,
     /// When this process began to listen.
     started_at: Option<u64>,
-    /// The last member whose log was seen to fork from ours, and the tick.
-    fork: Option<(Name, u64)>,
+    /// The tick at which each member's log was last seen to fork from ours.
+    forks: BTreeMap<Name, u64>,
 }
 
 impl Peers {
@@ -94,12 +94,12 @@ impl Peers {
 
     /// That member's log has [forked](crate::safety::fork) from ours.
     pub fn note_fork(&mut self, name: &Name, now: u64) {
-        self.fork = Some((name.clone(), now));
+        self.forks.insert(name.clone(), now);
     }
 
-    /// A member whose log has lately been seen to fork from ours.
-    pub fn forked(&self, now: u64) -> Option<&Name> {
-        self.fork.as_ref().filter(|(_, at)| now <= at + ANSWER_TICKS_MAX).map(|(name, _)| name)
+    /// The members whose logs have lately been seen to fork from ours.
+    pub fn forked(&self, now: u64) -> impl Iterator<Item = &Name> {
+        self.forks.iter().filter(move |(_, at)| now <= *at + ANSWER_TICKS_MAX).map(|(name, _)| name)
     }
 
     pub fn note_clock(&mut self, now: u64) {

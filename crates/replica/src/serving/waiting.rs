@@ -109,6 +109,8 @@ pub enum Waiting {
     },
     /// There is no leader, and this member has other entries at the same positions.
     Forked(Name),
+    /// So has this leader, in its own term. It cannot see that once it has trimmed those entries.
+    ForkedFromLeader(Name),
     /// An election is under way.
     Election,
     /// It replaces another disk, and has yet to be swapped in.
@@ -379,6 +381,13 @@ impl fmt::Display for Waiting {
                 "{name} has other entries than this node at the same positions, as it would if a \
                  leader had been restored from a snapshot with its memory. The two cannot vote for \
                  each other, so start any voters that are down. If none is, {IF_LOST}"
+            ),
+            Self::ForkedFromLeader(name) => write!(
+                f,
+                "the leader, {name}, has other entries than this node at the same positions, as it \
+                 would if it had been restored from a snapshot with its memory. This disk may have the \
+                 only copies of acknowledged writes, so keep it: see \"Two nodes have other entries at \
+                 the same positions\" in the runbook"
             ),
             Self::Election => f.write_str("a leader is being elected"),
             Self::Joining => f.write_str(

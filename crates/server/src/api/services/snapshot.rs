@@ -91,7 +91,10 @@ async fn send(service: &Service, replies: &mut Replies) -> Result<(), Failure> {
         Ok(())
     };
     tokio::try_join!(write, pass_on)?;
-    service.metrics.note_backup();
+    // As for `tidemark backup`, one that lacks a value is kept, and does not count as good.
+    if service.backend.store.damage().missing_values == 0 {
+        service.metrics.note_backup();
+    }
     Ok(())
 }
 
