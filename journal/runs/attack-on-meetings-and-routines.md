@@ -33,6 +33,7 @@ The loads were small: a few hundred writes a second, and states of up to 64 MB. 
 | The watcher of `short_fork` skips the first sales | As strict. The scenario itself requires the halt and the unchanged log, and the mutant is caught |
 | Five scenarios run beside `KeepNoMeetings` | Weaker. Scenarios run only in the build with mutants, so these never ran with the rules that we ship, and one of them is what delivers an outdated status. They now run both ways |
 | `KeepNoRoundSamples` also ends the meetings | Weaker. Its scenario would have passed by the meeting alone if the samples broke. It now also runs without meetings |
+| The cases `checkpoint-halts-*` were not changed | They failed, because the round samples halt the witness before it fetches a state. They now remove the samples and the meetings |
 | The second restore is given `--count-from-1970` | As strict. The first seed must now refuse, and the run without the flag is still there as an exception |
 
 ## Not tried

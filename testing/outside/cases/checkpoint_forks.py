@@ -60,7 +60,10 @@ def fork_within_a_term(rig: Rig, sig: int) -> tuple[list[Node], dict[str, bytes]
         premise(term(others) == first_term, "another term was opened")
     outrun(others)
     stop(others, signal.SIGTERM)
-    change_identity(witness, witnessed={}, openings=identity(others[0].dir / "log/meta.a")["openings"])
+    # The round samples and the meetings would each halt it before it has fetched anything.
+    for n in others:
+        change_identity(n, round_samples={"departures": {}, "samples": {}})
+    change_identity(witness, witnessed={}, meetings={"seen": {}, "told": {}}, openings=identity(others[0].dir / "log/meta.a")["openings"])
     serving(start(others))
     return nodes, sold
 
