@@ -357,6 +357,7 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on the batched stream, `Add` and the client](runs/attack-on-the-stream.md) | No lost write, double sale or wrong answer. The client could stay with nodes that cannot serve, which is fixed. |
 | [An attack on collection and restores](runs/attack-on-collection-and-restores.md) | No lost write or wrong answer. A restore outgrew `--memory-limit` and hid the cause of a fault, which is fixed. |
 | [An attack on standbys](runs/attack-on-standbys.md) | No single fault gave a wrong answer. One without its log could mix two histories, and one on a narrow link never caught up. Both are fixed. |
+| [An attack on resident tables, faster returns and the new hash](runs/attack-on-the-stores-speed-work.md) | An old view could miss a row, no checkpoint opened without direct I/O, and a base trusted its bucket too far. All are fixed. |
 | [An attack on the archive](runs/attack-on-the-archive.md) | Restores were exact through every fault. One wrong clock could prune the past or move `--until`, and an emptied archive raised no alarm. All are fixed. |
 | [An attack on the meetings and etcd's routines](runs/attack-on-meetings-and-routines.md) | No lost write or wrong answer. An odd certificate could name another user, a forked follower named the wrong cause, and three tests had become weaker. All are fixed. One old disk can halt a sound member. |
 | [Where the time goes](runs/where-the-time-goes.md) | Each stage of a write and each node's threads, beside the limit, at 2 TB and at high rates. |

@@ -18,7 +18,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 | [A right, a certificate or a secret was mishandled](#a-right-a-certificate-or-a-secret-was-mishandled) | 32 |
 | [Memory or work had no bound, or the wrong one](#memory-or-work-had-no-bound-or-the-wrong-one) | 50 |
 | [Room on the disk was guessed](#room-on-the-disk-was-guessed) | 23 |
-| [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 34 |
+| [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 35 |
 | [A clock or a duration was trusted](#a-clock-or-a-duration-was-trusted) | 13 |
 | [Another program did not do what we assumed](#another-program-did-not-do-what-we-assumed) | 37 |
 | [Input or the surroundings were other than expected](#input-or-the-surroundings-were-other-than-expected) | 17 |
@@ -386,6 +386,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 ## One slow or stuck thing held up others
 
+- [A base waited for ever after the archive was emptied](a-base-waited-for-ever-after-the-archive-was-emptied.md)
 - [A standby never caught up, and refused a watch that a member serves](a-standby-never-caught-up.md)
 - [A backup held up the repair that it was waiting for](a-backup-held-up-the-repair-that-it-awaited.md)
 - [A node that could not go on did not exit while nobody read its messages](a-blocked-stderr-kept-a-node-from-exiting.md)

@@ -17,7 +17,7 @@ use super::faults::Faults;
 use super::io::{Action, Event, Job, Now, Purpose, Report, Settings, Standing};
 use super::lag::Lag;
 use super::manifest::{Base, Manifest, Span};
-use super::view::{Verdict, View};
+use super::view::{BASING_MILLIS, Verdict, View};
 
 /// A run gathers entries for this long, unless it is full.
 const GATHER_MILLIS: u64 = 200;
@@ -262,16 +262,16 @@ impl Archiver {
     fn adopt(&mut self, manifest: Manifest, asked_at: u64, now: u64) {
         self.step = Step::Idle;
         while self.runs.pop_front_if(|it| !manifest.takes_run_from(it.first)).is_some() {}
+        let view = View::after(self.view.as_ref(), manifest, asked_at, now);
         if let BaseWork::Taken { born, base } = self.base {
-            let is_added = manifest.has_base_born(born);
-            let is_given_up = self.has_lost_basing(&manifest, born);
+            let is_added = view.manifest.has_base_born(born);
+            let is_given_up = self.has_lost_basing(&view, born);
             if is_added && self.settings.purpose == Purpose::OneBase {
                 self.base = BaseWork::Added(base);
             } else if is_added || is_given_up {
                 self.base = BaseWork::Resting(now);
             }
         }
-        let view = View::after(self.view.as_ref(), manifest, asked_at, now);
         let is_member = self.settings.purpose == Purpose::Continuous;
         if is_member && view.manifest.writer != self.standing.member && view.quiet_since == now {
             // Another member is doing the work at which this one has failed.
@@ -286,11 +286,12 @@ impl Archiver {
         self.view = Some(view);
     }
 
-    /// A late listing may show a manifest from before the basing.
-    fn has_lost_basing(&self, manifest: &Manifest, born: u64) -> bool {
+    /// A late listing may show a manifest from before the basing. So does an archive that has been emptied, but for longer.
+    fn has_lost_basing(&self, view: &View, born: u64) -> bool {
         mutant!(AddBaseWithoutBasing => return false);
-        let own = (self.settings.process, born);
-        manifest.number > born && manifest.basing.is_none_or(|it| (it.taker, it.born) != own)
+        let (manifest, own) = (&view.manifest, (self.settings.process, born));
+        let is_sure = manifest.number > born || view.asked_at >= view.basing_since + BASING_MILLIS;
+        is_sure && manifest.basing.is_none_or(|it| (it.taker, it.born) != own)
     }
 
     /// Whether the archive is another cluster's, or of another history of this one.
@@ -407,7 +408,7 @@ impl Archiver {
     }
 
     fn next_for_base(&mut self, now: u64) -> Option<Action> {
-        let manifest = &self.view.as_ref()?.manifest;
+        let view @ View { manifest, .. } = self.view.as_ref()?;
         match self.base {
             BaseWork::Resting(until) if until <= now && !self.is_foreign() => {
                 let born = manifest.basing.filter(|it| it.taker == self.settings.process)?.born;
@@ -419,7 +420,7 @@ impl Archiver {
                 })
             }
             BaseWork::Running { born, is_cancelled: false }
-                if self.is_foreign() || self.has_lost_basing(manifest, born) =>
+                if self.is_foreign() || self.has_lost_basing(view, born) =>
             {
                 self.base = BaseWork::Running { born, is_cancelled: true };
                 Some(Action::CancelBase)

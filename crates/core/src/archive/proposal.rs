@@ -11,7 +11,7 @@ use super::archiver::{Archiver, BaseWork, SweepWork};
 use super::claim::Claim;
 use super::io::{Now, Purpose, Standing};
 use super::manifest::{Base, Basing, Manifest, ObjectId, Page, Span};
-use super::view::{Verdict, View};
+use super::view::{BASING_MILLIS, Verdict, View};
 
 /// The first member in rank takes over from a silent writer after this long, and each other waits one step more.
 const PATIENCE_MILLIS: u64 = 1000;
@@ -21,9 +21,8 @@ const LAG_MILLIS_MAX: u64 = 5000;
 const TURN_MILLIS: u64 = 30_000;
 /// How long a stranded archive waits for a member that still has the next entry.
 const STRANDED_MILLIS: u64 = 6000;
-/// The taker of a base renews its basing this often, and loses it after this long.
+/// The taker of a base renews its basing this often.
 const RENEWAL_MILLIS: u64 = 4000;
-const BASING_MILLIS: u64 = 20_000;
 /// No base is taken for fewer bytes of runs than this, however small the state.
 const RUN_BYTES_PER_BASE_MIN: u64 = 1 << 30;
 const DAY_MILLIS: u64 = 24 * 60 * 60 * 1000;

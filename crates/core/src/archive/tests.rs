@@ -168,3 +168,54 @@ fn a_base_from_a_fast_clock_neither_dates_the_archive_nor_ends_the_pruning() {
     manifest.add_base(base(80, None));
     assert_eq!(manifest.last_time(), Some(80));
 }
+
+/// The simulator never empties an archive.
+#[test]
+fn a_base_is_taken_again_if_the_archive_is_emptied_under_it() {
+    let log = history(&mut Rng::with_seed(1), 9);
+    let hash_9 = Some(link::hash_of(&log[8]));
+    for (purpose, upload_millis) in
+        [(Purpose::OneBase, 3000), (Purpose::Continuous, 15_000), (Purpose::Continuous, 50_000)]
+    {
+        let hash = Box::new(|_: &[u8]| OBJECT.0);
+        let mut archiver =
+            Archiver::new(Settings { purpose, process: 1, keep_millis: None, page_spans: 3, hash });
+        let (log_first, committed, tidemark) = (Index(1), Index(9), Index(9));
+        let standing = Standing { cluster_id: 1, member: 1, ..Standing::default() };
+        let standing = Standing { log_first, committed, tidemark, ..standing };
+        let mut stored = Some(Manifest { number: 1000, cluster_id: 1, ..Manifest::default() });
+        let (mut upload, mut uploads) = (None, 0);
+        for elapsed in (0..200_000).step_by(25) {
+            let now = Now { elapsed, unix: elapsed };
+            for action in archiver.poll(now, standing) {
+                let event = match action {
+                    Action::Look => Event::Found(stored.clone()),
+                    Action::HashEntry(_) => Event::Hashed(hash_9),
+                    Action::Create(manifest, _) => {
+                        if manifest.number == stored.as_ref().map_or(0, |it| it.number) + 1 {
+                            stored = Some(manifest);
+                        }
+                        Event::Created
+                    }
+                    Action::Upload { entries, ticket, .. } => {
+                        let entries = &log[entries.start().0 as usize - 1..9];
+                        archiver.handle(now, Event::Cut(ticket, committed));
+                        Event::Uploaded(ticket, describe_run(entries, OBJECT).unwrap())
+                    }
+                    Action::TakeBase { born, .. } => {
+                        (upload, uploads) = (Some((born, elapsed + upload_millis)), uploads + 1);
+                        stored.take_if(|_| uploads == 1);
+                        continue;
+                    }
+                    _ => continue,
+                };
+                archiver.handle(now, event);
+            }
+            if let Some((born, _)) = upload.take_if(|it| it.1 <= elapsed) {
+                let object = Some(ObjectId::new(born, OBJECT.0));
+                archiver.handle(now, Event::BaseTaken(Base { object, ..base(9, hash_9) }));
+            }
+        }
+        assert_eq!((uploads, stored.unwrap_or_default().bases.len()), (2, 1), "{purpose:?}");
+    }
+}

@@ -4,6 +4,9 @@ use tidemark_mutant::mutant;
 
 use super::manifest::Manifest;
 
+/// A basing that is not seen to be renewed for this long is lost.
+pub(super) const BASING_MILLIS: u64 = 20_000;
+
 /// The last manifest that was looked at, and since when this process has seen its parts as they are.
 pub(super) struct View {
     /// In an empty archive, it has the number 0.
