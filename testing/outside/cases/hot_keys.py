@@ -297,33 +297,36 @@ def hot_keys(rig: Rig, faults: list[Fault], **flags: str) -> str:
     for first in range(0, COLD_KEYS, 100):
         insist(nodes[0].etcd.call, "KV/Txn", txn(*(put_op(f"cold/{first + i}", os.urandom(5000)) for i in range(100))))
     outrun(nodes)
+    return under_bursts(rig, nodes, lambda: under_faults(rig, nodes, faults), "--rate=2000 --workload=small --hot-keys=20 --reads=1 --scans=0.2 --connections=12")
 
-    def strike() -> None:
-        rng, end = random.Random(), now() + 35
-        while now() < end:
-            if rig.armed:
-                rng.choice(faults)(nodes, rng)
-            time.sleep(rng.uniform(0.2, 1.5))
-    return under_bursts(rig, nodes, strike, "--rate=2000 --workload=small --hot-keys=20 --reads=1 --scans=0.2 --connections=12")
+
+def roll_back_and_forth(rig: Rig, nodes: list[Node], old: str, new: str) -> None:
+    rng = random.Random()
+    for program in [new, old, new]:
+        for n in rng.sample(nodes, len(nodes)):
+            n.stop(rng.choice([signal.SIGTERM, signal.SIGKILL]))
+            n.binary = program
+            n.start()
+            serving(nodes, check=require)
+            hand_over(nodes, rng)
+            time.sleep(1)
+    require(until(lambda: rig.attempt("upgrade", "finish", "--endpoints", endpoints(nodes)), 30), "the upgrade cannot be finished")
+    for _ in range(3):
+        hand_over(nodes, rng)
+        time.sleep(1)
+
+
+def under_faults(rig: Rig, nodes: list[Node], faults: list[Fault]) -> None:
+    rng, end = random.Random(), now() + 35
+    while now() < end:
+        if rig.armed:
+            rng.choice(faults)(nodes, rng)
+        time.sleep(rng.uniform(0.2, 1.5))
 
 
 @case("hot-keys-rolling")
 def hot_keys_rolling(rig: Rig) -> str:
     """The same bursts, while five nodes roll to the new program, back, on again and to `upgrade finish`, and the lead moves at each step."""
     old, new = programs(rig)
-    nodes, rng = old_cluster(rig, old, 5, log_retain="256MiB"), random.Random()
-
-    def roll() -> None:
-        for program in [new, old, new]:
-            for n in rng.sample(nodes, len(nodes)):
-                n.stop(rng.choice([signal.SIGTERM, signal.SIGKILL]))
-                n.binary = program
-                n.start()
-                serving(nodes, check=require)
-                hand_over(nodes, rng)
-                time.sleep(1)
-        require(until(lambda: rig.attempt("upgrade", "finish", "--endpoints", endpoints(nodes)), 30), "the upgrade cannot be finished")
-        for _ in range(3):
-            hand_over(nodes, rng)
-            time.sleep(1)
-    return under_bursts(rig, nodes, roll, "--rate=2000 --hot-keys=20 --reads=1 --scans=0.2 --connections=15")
+    nodes = old_cluster(rig, old, 5, log_retain="256MiB")
+    return under_bursts(rig, nodes, lambda: roll_back_and_forth(rig, nodes, old, new), "--rate=2000 --hot-keys=20 --reads=1 --scans=0.2 --connections=15")
