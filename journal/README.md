@@ -360,6 +360,7 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on resident tables, faster returns and the new hash](runs/attack-on-the-stores-speed-work.md) | An old view could miss a row, no checkpoint opened without direct I/O, and a base trusted its bucket too far. All are fixed. |
 | [An attack on the archive](runs/attack-on-the-archive.md) | Restores were exact through every fault. One wrong clock could prune the past or move `--until`, and an emptied archive raised no alarm. All are fixed. |
 | [An attack on the meetings and etcd's routines](runs/attack-on-meetings-and-routines.md) | No lost write or wrong answer. An odd certificate could name another user, a forked follower named the wrong cause, and three tests had become weaker. All are fixed. One old disk can halt a sound member. |
+| [An attack on refusals, barriers and the mark sent ahead](runs/attack-on-refusals-barriers-and-marks.md) | No lost write or wrong answer. A client that had stalled had its reads refused, which is fixed. |
 | [Where the time goes](runs/where-the-time-goes.md) | Each stage of a write and each node's threads, beside the limit, at 2 TB and at high rates. |
 | [Five machines at 2 TB](runs/five-machines-at-two-terabytes.md) | The main job at full size, with a machine for each node. |
 | [A leader that is lost at the peak](runs/a-leader-lost-at-the-peak.md) | The pauses stay at 10 and about 320 ms, as far as the cores can serve the load. |

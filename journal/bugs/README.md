@@ -309,6 +309,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 - [A backup ended when its node was short of memory for clients](a-backup-ended-when-the-node-was-short-of-memory.md)
 - [A burst of writes deposed the leader, or took it over its memory limit](a-burst-of-writes-deposed-the-leader.md)
+- [A client that had stalled had its reads refused](a-stalled-clients-reads-were-refused.md)
 - [A costly write had 5.1 s, whatever its caller's deadline](a-costly-write-had-five-seconds.md)
 - [A count killed its node while a large lease was swept](a-count-beside-an-ended-lease-killed-the-node.md)
 - [A delete of long keys outgrew its entry](a-delete-of-long-keys-outgrew-its-entry.md)

@@ -26,7 +26,7 @@ The last variant has the fewest timeouts, but gives up the decision for scans. T
 **The same for single keys.** A flood of reads of single keys waited in the sockets in the same way. At 150,000 a second, the node served 70,000 of them and 480 of 1,000 writes, and refused nothing.
 The earlier build served 34,000 and 54,000, with 390 and 790 writes. Writes on a connection of their own were all served.
 
-A connection is now *behind* once each of its turns has left work for 20 ms. Its reads then lengthen the thread's turn by only a quarter of their cost, so the backlog enters the node, where the limit sheds it.
+A connection is now *behind* once each of its turns has left work for 20 ms, or [later for a second](a-stalled-clients-reads-were-refused.md). Its reads then lengthen the thread's turn by only a quarter of their cost, so the backlog enters the node, where the limit sheds it.
 Four threads were offered 250,000 reads and 1,000 writes a second on 100 connections. The writes took 577 / 2,007 ms before, and 13 / 39 after. The reads that were served fell from 197,000 to 132,000 a second. That is one run each.
 A first version served two reads in each such turn, and lost a fifth of one connection's rate to the writes to its socket. Credit is now saved up for a whole turn.
 The test is `a_flood_that_a_thread_cannot_serve_is_refused_and_does_not_stay_in_the_socket`.

@@ -6,6 +6,7 @@
 
 pub(in crate::api) mod authority;
 pub(in crate::api) mod doorway;
+mod lag;
 pub(in crate::api) mod socket;
 
 use std::future::poll_fn;
@@ -26,6 +27,7 @@ use super::call::pings::Pings;
 use super::dispatch::{self, Dispatcher, Receiving};
 use super::gateway::{self, Gateway, Http2Requests};
 use super::services::locks;
+use crate::api::connection::lag::Lag;
 use crate::api::connection::socket::Socket;
 use crate::api::dispatch::interruptions::{EVICTED, Interruptions, sleep};
 use crate::net::tls::Stream;
@@ -39,8 +41,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINGER_TIME_MAX: Duration = Duration::from_secs(5);
 /// How long one connection may keep the driver's thread at a time.
 const TURN: Duration = Duration::from_micros(100);
-/// A connection is *behind* once every turn has left work for this long.
-const BEHIND_AFTER: Duration = Duration::from_millis(20);
 
 type Http2 = h2::server::Connection<Socket, Outgoing>;
 
@@ -77,7 +77,7 @@ impl Connection {
             tables,
             has_calls: false,
             has_backlog: false,
-            unfinished_since: None,
+            lag: Lag::default(),
         };
         let mut receiving = Receiving::new();
         let mut on_first_call = Some(on_first_call);
@@ -140,8 +140,7 @@ struct Turns {
     has_calls: bool,
     /// Whether the last turn left calls that h2 has read.
     has_backlog: bool,
-    /// Since when every turn has left work.
-    unfinished_since: Option<Instant>,
+    lag: Lag,
 }
 
 impl Turns {
@@ -182,13 +181,11 @@ impl Turns {
         if !self.tables.note_open(self.dispatcher.account.calls() + refused) {
             return Poll::Ready(Err(EVICTED));
         }
-        if self.has_backlog || socket.has_more() {
-            let since = *self.unfinished_since.get_or_insert(ends);
-            self.dispatcher.credentials.set_behind(ends > since + BEHIND_AFTER);
+        let has_left_work = self.has_backlog || socket.has_more();
+        self.dispatcher.credentials.set_behind(self.lag.note_turn(has_left_work, ends));
+        if has_left_work {
             // This wakes the task once the runtime has run the others and looked for new events.
             let _ = pin!(yield_now()).poll(cx);
-        } else if self.unfinished_since.take().is_some() {
-            self.dispatcher.credentials.set_behind(false);
         }
         Poll::Pending
     }
