@@ -5,7 +5,7 @@
 **How it showed.** `bench` sent a follower 15,000 reads a second on eight connections, and was stopped three times for 1.5 s. It then sent the 22,000 reads that were due.
 The node refused 11 to 18% of the run's reads. The build before [the shedding of such floods](a-flood-of-scans-waited-in-the-sockets.md) answered them all, and as soon.
 
-**Cause.** A connection counted as behind after 20 ms of backlog. Its thread then received four reads for each that it served, so the limit saw a surge that the node could have worked off in under half a second.
+**Cause.** A connection counted as behind after 20 ms of backlog. Its thread then received four reads for each that it served, so the limit saw a surge that the node would soon have worked off.
 
 **Fix.** A connection is behind only after a second of backlog. Refusals then empty the socket, although the flood goes on, so 20 ms suffice for a second after that.
 

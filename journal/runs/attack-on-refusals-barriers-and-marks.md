@@ -17,7 +17,7 @@ The library that makes a node's file operations fail or hang did not know `msync
 | `msync` makes the mark durable | `marks-ahead-*`: ext4, XFS and btrfs on a drive with a volatile cache. After each power cut, two disks of three must have a mark at the last acknowledged put | 88 cuts on each. With an `msync` that does nothing, all eleven runs found a mark behind |
 | A failed `msync` stops the node | `marks-ahead-fail` | Eleven runs |
 | Reads are linearizable | `hot-keys-changing-leaders`, `-hung-state` and `-rolling`; `record-3-strict`, `-3-relaxed`, `-busy-strict`, `-rollback-3-strict` and `-rolling-upgrade-3` | One run each |
-| Slow, hung and failing logs | Eight cases that use the library above | One run each |
+| Slow, hung and failing logs | Seven cases that use the library above | One run each |
 | Every promise of the fault runner | Seeds 100 to 103, two in each mode, for seven minutes at 2,000 writes/s | 746 faults, 1.2 million writes, no violation. The nodes were starved, and 1.1 million calls went unanswered |
 | Reads are not refused under a burst | 15,000 a second, with ten times as many for 0.1 s. 10,000, with the node paused for 0.7 s | None was refused |
 
