@@ -358,6 +358,7 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on collection and restores](runs/attack-on-collection-and-restores.md) | No lost write or wrong answer. A restore outgrew `--memory-limit` and hid the cause of a fault, which is fixed. |
 | [An attack on standbys](runs/attack-on-standbys.md) | No single fault gave a wrong answer. One without its log could mix two histories, and one on a narrow link never caught up. Both are fixed. |
 | [An attack on resident tables, faster returns and the new hash](runs/attack-on-the-stores-speed-work.md) | An old view could miss a row, no checkpoint opened without direct I/O, and a base trusted its bucket too far. All are fixed. |
+| [An attack on promotion](runs/attack-on-promotion.md) | No lost write, double sale or stale answer. A winner could halt for a loser, a loser could replace the winner, and a move onto full disks stopped both regions. All are fixed. |
 | [An attack on the archive](runs/attack-on-the-archive.md) | Restores were exact through every fault. One wrong clock could prune the past or move `--until`, and an emptied archive raised no alarm. All are fixed. |
 | [An attack on the meetings and etcd's routines](runs/attack-on-meetings-and-routines.md) | No lost write or wrong answer. An odd certificate could name another user, a forked follower named the wrong cause, and three tests had become weaker. All are fixed. One old disk can halt a sound member. |
 | [An attack on refusals, barriers and the mark sent ahead](runs/attack-on-refusals-barriers-and-marks.md) | No lost write or wrong answer. A client that had stalled had its reads refused, which is fixed. |

@@ -10,15 +10,15 @@ The index is by main cause. It is model-labelled, from each file's title and the
 |---|---|
 | [An old, copied or empty disk was believed](#an-old-copied-or-empty-disk-was-believed) | 55 |
 | [Damage or an error was taken for absence, or cost more than it had to](#damage-or-an-error-was-taken-for-absence-or-cost-more-than-it-had-to) | 40 |
-| [A check was too weak, or missing](#a-check-was-too-weak-or-missing) | 20 |
+| [A check was too weak, or missing](#a-check-was-too-weak-or-missing) | 21 |
 | [Steps were made durable in the wrong order, or not at all](#steps-were-made-durable-in-the-wrong-order-or-not-at-all) | 27 |
 | [What one path knew did not reach another](#what-one-path-knew-did-not-reach-another) | 30 |
-| [Two calls or messages crossed](#two-calls-or-messages-crossed) | 27 |
+| [Two calls or messages crossed](#two-calls-or-messages-crossed) | 28 |
 | [A name or an address was taken for an identity](#a-name-or-an-address-was-taken-for-an-identity) | 23 |
 | [A right, a certificate or a secret was mishandled](#a-right-a-certificate-or-a-secret-was-mishandled) | 32 |
-| [Memory or work had no bound, or the wrong one](#memory-or-work-had-no-bound-or-the-wrong-one) | 50 |
-| [Room on the disk was guessed](#room-on-the-disk-was-guessed) | 23 |
-| [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 35 |
+| [Memory or work had no bound, or the wrong one](#memory-or-work-had-no-bound-or-the-wrong-one) | 51 |
+| [Room on the disk was guessed](#room-on-the-disk-was-guessed) | 24 |
+| [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 36 |
 | [A clock or a duration was trusted](#a-clock-or-a-duration-was-trusted) | 13 |
 | [Another program did not do what we assumed](#another-program-did-not-do-what-we-assumed) | 37 |
 | [Input or the surroundings were other than expected](#input-or-the-surroundings-were-other-than-expected) | 17 |
@@ -241,6 +241,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [Other writes kept a large lease's keys alive](other-writes-kept-a-large-lease-alive.md)
 - [Serializable reads went back in time on one node](serializable-reads-went-back.md)
 - [A linearizable MemberList lacked the change that its node had just acknowledged](the-member-list-was-stale.md)
+- [The winner of two promotions halted for the loser, or was replaced by it](the-winner-of-two-promotions-was-stopped.md)
 - [Two revocations of one lease succeeded](two-revocations-of-one-lease-succeeded.md)
 - [Two runs of `backup --resume` left a verified backup that could not be restored](two-runs-spoilt-a-verified-backup.md)
 
@@ -370,6 +371,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [A log that waited for a repair filled the disk](a-held-log-filled-the-disk.md)
 - [A hidden quota raised no alarm](a-hidden-quota-raised-no-alarm.md)
 - [A log did not open on a full disk after many terms](a-log-did-not-open-on-a-full-disk-after-many-terms.md)
+- [A move onto full disks stopped both regions](a-move-onto-full-disks-stopped-both-regions.md)
 - [A rationed backlog came at one append in two election timeouts](a-rationed-backlog-came-one-append-at-a-time.md)
 - [A return asked for too little room](a-return-asked-for-too-little-room.md)
 - [The conversion to version 3 refused a node that the earlier build had served](an-upgrade-refused-a-full-or-crashed-node.md)

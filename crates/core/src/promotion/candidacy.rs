@@ -17,13 +17,15 @@ pub struct Candidacy {
     /// Every promotion that may yet win, the latest last.
     pledges: Vec<Pledge>,
     hold: Option<Index>,
+    #[serde(default)]
+    fresh_start: u64,
     begun: Option<Handover>,
 }
 
 impl Candidacy {
     /// That of a standby which has promised nothing. `disk` must be random.
     pub fn new(disk: DiskId) -> Self {
-        Self { disk, pledges: Vec::new(), hold: None, begun: None }
+        Self { disk, pledges: Vec::new(), hold: None, fresh_start: 0, begun: None }
     }
 
     /// The id that the disk has as a voter.
@@ -39,6 +41,11 @@ impl Candidacy {
     /// The last entry that the standby may take, if there is a limit. It must not install a later state either.
     pub fn hold(&self) -> Option<Index> {
         self.hold
+    }
+
+    /// The ballot of the latest run that has set out to force a successor of its own, or zero.
+    pub fn fresh_start(&self) -> u64 {
+        self.fresh_start
     }
 
     /// The successor of which it is to be a voter. That is final.
@@ -89,10 +96,32 @@ impl Candidacy {
     }
 
     /// Moves or lifts the hold.
-    pub fn follow(&mut self, ballot: u64, until: Option<Index>) -> Result<(), String> {
+    pub fn follow(
+        &mut self,
+        ballot: u64,
+        until: Option<Index>,
+        starts_afresh: bool,
+    ) -> Result<(), String> {
         if self.begun.is_none() {
             self.check_obeys(ballot)?;
             self.hold = until;
+            if starts_afresh {
+                self.fresh_start = ballot;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a standby whose state is of `cluster_id` has left the cluster that its pledge would replace.
+    ///
+    /// Two planned promotions share no standby. The first wins, and the standbys of the second follow its successor between
+    /// two orders. If they then asked that cluster to hand over, both commands would succeed.
+    pub fn check_still_follows(&self, cluster_id: u64) -> Result<(), String> {
+        let has_left = self.pledges.last().is_some_and(|it| it.predecessor != cluster_id);
+        if has_left && self.begun.is_none() {
+            return Err(format!(
+                "another promotion has made cluster {cluster_id:x} meanwhile, which it now follows"
+            ));
         }
         Ok(())
     }

@@ -68,18 +68,17 @@ impl Promotion {
     /// The order for the standby with this number, of `count`.
     pub fn order(&self, standby: usize, count: usize) -> Order {
         let (ballot, has_turn) = (self.ballot, self.round % count == standby);
+        let follow = |until, starts_afresh| Order::Follow { ballot, until, starts_afresh };
         match self.phase.clone() {
             Phase::Pledging(pledge) => Order::Pledge(pledge),
-            Phase::Closing(_) => Order::Follow { ballot, until: None },
+            Phase::Closing(_) => follow(None, false),
             Phase::HandingOver(successor) if has_turn => Order::HandOver(successor),
-            Phase::Levelling(it) => Order::Follow { ballot, until: Some(it.last.index) },
+            Phase::Levelling(it) => follow(Some(it.last.index), !self.resumes),
             Phase::Claiming(handover) => Order::Claim(handover),
             Phase::Beginning(handover) if handover.is_forced && ballot > 0 => {
                 Order::Begin { ballot, handover }
             }
-            Phase::Beginning(_) if self.resumes && ballot > 0 => {
-                Order::Follow { ballot, until: None }
-            }
+            Phase::Beginning(_) if self.resumes && ballot > 0 => follow(None, false),
             _ => Order::Look,
         }
     }
@@ -124,6 +123,13 @@ impl Promotion {
                 None => Phase::HandingOver(successor),
             },
             (Phase::Levelling(handover), None) => {
+                // A later run may have finished an earlier successor since the pledges. This one must then not begin.
+                if let Some(other) = found_by(&reports)?
+                    .filter(|it| it.successor.cluster_id != handover.successor.cluster_id)
+                {
+                    let id = other.successor.cluster_id;
+                    return Err(format!("another promotion has made cluster {id:x} meanwhile"));
+                }
                 let last = handover.last;
                 if let Some((name, it)) =
                     first_not(&reports, |it| it.is_settled && it.applied.index >= last.index)
@@ -170,6 +176,7 @@ impl Promotion {
         }
         if let Some(handover) = &found {
             check_has_all(handover, successor.voters.iter())?;
+            check_not_given_up(handover, reports)?;
         } else if self.is_forced {
             if let Some((name, _)) = first_not(reports, |it| !it.has_leader) {
                 return Err(format!(
@@ -204,6 +211,7 @@ impl Promotion {
         mutant!(IgnoreBegunSuccessor => found = None);
         if let Some(handover) = found.take() {
             check_has_all(&handover, pledge.successor.voters.iter())?;
+            check_not_given_up(&handover, reports)?;
             self.resumes = true;
             return Ok(Ok(if handover.is_forced {
                 Phase::Levelling(handover)
@@ -268,6 +276,26 @@ fn check_has_all<'a>(
             outsider.name
         ))
     })
+}
+
+/// A successor that does not serve is never finished once a later run has started afresh.
+///
+/// A joins a successor, and hangs. A run with B and C claims the archive for another, and is killed. If a third run finished
+/// the first successor, that would serve, find the later one's claim or one of its voters, and halt.
+fn check_not_given_up(handover: &Handover, reports: &[&Report]) -> Result<(), String> {
+    mutant!(FinishGivenUpSuccessor => return Ok(()));
+    let successor = &handover.successor;
+    if reports.iter().any(|it| it.stage == Stage::Voter { is_ready: true })
+        || first_not(reports, |it| it.fresh_start <= successor.ballot).is_none()
+    {
+        return Ok(());
+    }
+    let joined = reports.iter().filter(|it| it.found.is_some()).map(|it| &*it.candidate.name);
+    Err(format!(
+        "a later promotion has given up cluster {:x}. To finish that promotion, leave out {}",
+        successor.cluster_id,
+        joined.collect::<Vec<_>>().join(", ")
+    ))
 }
 
 /// Standbys at one index must have one state. Two differ only if the old cluster was rolled back, or they follow two copies of it.

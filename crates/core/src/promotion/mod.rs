@@ -36,6 +36,8 @@ pub enum Order {
         ballot: u64,
         /// The last entry to take, if there is a limit.
         until: Option<Index>,
+        /// Whether this run has found no successor to finish, and goes on to force one of its own.
+        starts_afresh: bool,
     },
     /// Ask the old cluster to commit a last entry that names this successor.
     HandOver(Successor),
@@ -99,6 +101,8 @@ pub struct Following {
     pub cluster_id: u64,
     /// That cluster's version.
     pub version: ClusterVersion,
+    /// The ballot of the latest run that has told it that it [starts afresh](Order::Follow), or zero.
+    pub fresh_start: u64,
     /// The last entry that it has applied.
     pub applied: Position,
     /// The running hash of its state there.

@@ -87,13 +87,21 @@ impl<C: Client> Standby<C> {
                     self.outputs.push(Output::Snapshot);
                 }
             }
-            Order::Follow { ballot, until } => {
-                candidacy.follow(ballot, until).map_err(Failure::Rejected)?;
+            Order::Follow { ballot, until, starts_afresh } => {
+                candidacy.check_still_follows(cluster_id).map_err(Failure::Rejected)?;
+                candidacy.follow(ballot, until, starts_afresh).map_err(Failure::Rejected)?;
+                // A standby of a quiet cluster lags by nothing, although it could not take the last entry.
+                if until.is_none() && !has_begun && self.disk.is_full {
+                    return Err(Failure::Unavailable("its disk is full: make room".to_owned()));
+                }
             }
             Order::Begin { ballot, handover } => {
                 candidacy.begin(ballot, handover, applied).map_err(Failure::Rejected)?;
             }
-            Order::Look | Order::HandOver(_) | Order::Claim(_) => {}
+            Order::HandOver(_) => {
+                candidacy.check_still_follows(cluster_id).map_err(Failure::Rejected)?;
+            }
+            Order::Look | Order::Claim(_) => {}
         }
         self.note_succession();
         let hold = self.candidacy().hold();
@@ -110,6 +118,7 @@ impl<C: Client> Standby<C> {
         let following = Following {
             cluster_id,
             version: self.membership.version,
+            fresh_start: self.candidacy().fresh_start(),
             applied,
             hash,
             is_settled: applied == taken && self.chain.durable() >= taken.index,

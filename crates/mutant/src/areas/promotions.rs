@@ -19,6 +19,8 @@ macro_rules! promotions {
             BeginAtAnyStandby,
             /// A promotion that is run again makes a new successor, although one has begun.
             IgnoreBegunSuccessor,
+            /// A promotion finishes a successor although a later one has been chosen in its place.
+            FinishGivenUpSuccessor,
             /// A forced promotion takes the archive from a rival that may have won.
             ClaimFromRival,
         } }

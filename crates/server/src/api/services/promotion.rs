@@ -57,7 +57,11 @@ async fn obey(
         }
         Order::HandOver(successor) if before.found.is_none() => {
             Audience::CurrentOperators.admit(backend, who).await?;
-            backend.operate(who, Operation::Change(Change::HandOver(successor.clone()))).await?;
+            // The driver refuses if the standby has gone on to a rival's successor, which must not be asked.
+            if desk.pass_on(order.clone()).await?.found.is_none() {
+                let change = Change::HandOver(successor.clone());
+                backend.operate(who, Operation::Change(change)).await?;
+            }
         }
         Order::Claim(handover) => {
             let entry =

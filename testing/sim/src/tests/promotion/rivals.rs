@@ -156,7 +156,9 @@ impl World {
         match order {
             Order::Look => {}
             Order::Pledge(pledge) => candidacy.pledge(pledge, OLD_CLUSTER, Index(*taken))?,
-            Order::Follow { ballot, until } => candidacy.follow(ballot, until)?,
+            Order::Follow { ballot, until, starts_afresh } => {
+                candidacy.follow(ballot, until, starts_afresh)?;
+            }
             Order::Begin { ballot, handover } => candidacy.begin(ballot, handover, at(*applied))?,
             Order::HandOver(_) if self.is_stopped || self.membership.successor().is_some() => {}
             Order::HandOver(successor) => {
@@ -182,6 +184,7 @@ impl World {
         let following = Following {
             cluster_id: OLD_CLUSTER,
             version: ClusterVersion::THIRD,
+            fresh_start: candidacy.fresh_start(),
             applied: at(*applied),
             hash: *applied,
             is_settled: taken == applied,
@@ -245,6 +248,17 @@ impl World {
             joined.entry(successor.cluster_id).or_insert((0, successor.voters.len())).0 += 1;
         }
         joined.into_iter().filter(|(_, (count, of))| 2 * count > *of).map(|(id, _)| id).collect()
+    }
+
+    /// Whether a successor that serves would halt, for a later one's voter or for another's claim.
+    fn is_winner_outranked(&self) -> bool {
+        let begun = || self.standbys.iter().filter_map(|it| Some(&it.candidacy.begun()?.successor));
+        let (winners, claim) =
+            (self.winners(), self.archive.as_ref().and_then(|it| it.claim.as_ref()));
+        begun().find(|it| winners.contains(&it.cluster_id)).is_some_and(|winner| {
+            begun().any(|it| it.ballot > winner.ballot)
+                || claim.is_some_and(|it| it.cluster_id != winner.cluster_id)
+        })
     }
 
     fn step(&mut self, sets: &[Vec<usize>]) {
@@ -319,6 +333,11 @@ fn run(seed: u64, mutant: Option<Mutant>) -> Result<Option<bool>, String> {
         if world.winners().len() > 1 {
             return Err("two successors serve".to_owned());
         }
+    }
+    if world.is_winner_outranked() {
+        let candidacies: Vec<_> = world.standbys.iter().map(|it| &it.candidacy).collect();
+        let claim = world.archive.as_ref().map(|it| &it.claim);
+        return Err(format!("the winner would halt for a loser: {candidacies:?}, {claim:?}"));
     }
     let mut begun = world.standbys.iter().filter_map(|it| it.candidacy.begun());
     let winner =
