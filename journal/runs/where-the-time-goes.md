@@ -102,3 +102,59 @@ Its compaction rose from 1.0 to 2.9 cores, since the generated state now compact
 - **The leader's readers** take 5 to 6 cores at 2 TB, or over 125 µs a write, although RocksDB needs 13 µs for a new key. They also wait for 6 to 13 cores, and so delay every other thread.
 - **Cores.** Five nodes at 2 TB keep 27 of 32 busy, of which 10 are not theirs. Only separate machines can show what they would take alone.
 - **Wake-ups.** Threads wait 55 µs for each switch at 40,000/s, and 110 µs at 100,000/s. We suppose that this is the cost of waking a halted virtual core. Polling hides it, for 85 µs of CPU a write.
+
+## With resident tables, at `98b1ac30`
+
+This adds `--store-rows`, which [cuts the bed's CPU time](../decisions/501-a-bed-that-stores-its-rows.md) by two thirds. **Most of the gain in latency at 2 TB is the bed's.** The product's own is 2 to 4 cores on the leader ([decision 500](../decisions/500-resident-tables.md)).
+The emulated disks also [no longer stall](../decisions/520-the-ack-mark-goes-ahead.md) when all cores are busy, which may have slowed earlier runs of both builds.
+
+| | Five nodes at 2 TB, 40,000/s |
+|---|---|
+| **A write** | **5.1 / 10.8** |
+| The limit | 1.1 / 1.8 |
+| Stolen by the host, s; the sender's lateness at p99 | 1.7; 1.5 |
+| *Stages of a write through a follower* | |
+| Until forwarded | 0.05 / 0.8 |
+| To the leader and back | 0.9 / 3.8 |
+| The leader's queue, and reading rows | 1.0 / 3.3 |
+| Until written | 0.4 / 3.0 |
+| Two fsyncs | 0.8 / 2.4 |
+| The others' acknowledgements | 0.3 / 1.8 |
+| Outside these stages, at the median | 1.1 |
+| *From the ordering, until the third node; the last* | |
+| Has received it | 0.5 / 2.9; 1.1 / 4.0 |
+| Has written it | 1.0 / 3.7; 1.9 / 6.4 |
+| Has synced it | 1.8 / 5.0; 2.9 / 8.6 |
+| Knows of its commit | 2.4 / 5.6; 3.0 / 6.5 |
+| The node that most often synced last | 33% |
+| *Mean threads that run, wait for a core, wait for the disk* | |
+| The leader | 5.0, 2.9, 2.0 |
+| A follower | 2.7, 1.4, 1.6 |
+| *% of the running time: sending, files, waking, computing* | |
+| The leader | 8, 11, 9, 72 |
+| A follower | 13, 12, 12, 63 |
+| Cores of the nodes; of the load and the emulated disks | 16; 8 |
+
+The leader's readers now take 1.9 cores. No stage stands out: the two that hand a write between threads and nodes are three to five times as long as on an empty store, and 8 threads wait for a core on average while 8 cores idle.
+A lone node took 2.1 / 5.2 and 2.2 / 5.1 in its first two minutes, with a p99.9 of 19.
+
+### In turn with `5eeee02e` and PostgreSQL
+
+Runs of 4 s on an empty store, with one `tidemark-perf` for both builds. A star marks 1 to 3.2 s stolen. The sender was late in every run with reads, and in our last at 100,000/s.
+
+| Load | `5eeee02e` | `98b1ac30` | PostgreSQL |
+|---|---|---|---|
+| 40,000/s | 2.0 / 3.3, 2.0 / 4.0, 2.3 / 4.7* | 2.1 / 3.9*, 1.9 / 2.9, 1.9 / 2.8 | 3.7 / 7.4, 4.3 / 8.8, 3.9 / 7.8 |
+| 100,000/s | 8.3 / 14*, 8.0 / 15, 9.9 / 18* | 5.9 / 13, 5.7 / 14, 5.6 / 14 | |
+| Threefold bursts | 2.7 / 9.2, 2.7 / 9.6, 2.9 / 12* | 2.6 / 8.6, 2.7 / 8.9, 2.6 / 10 | |
+| Five reads a write | 5.6 / 13, 5.2 / 12, 5.5 / 13 | 4.3 / 9.7, 4.7 / 11, 4.9 / 10 | |
+| Network volumes | 3.2 / 4.3, 3.1 / 4.2, 3.3 / 4.9 | 2.9 / 4.3, 3.2 / 5.1, 3.1 / 4.2 | |
+| CPU a write at 40,000 and 100,000/s, µs | 375 and 166 | 372 and 168 | 226 |
+
+The regression on an empty store is gone. Beyond the noise, only the median at 100,000/s and the heavy reads are better than in the last release. The CPU time is the same.
+
+### What stands in the way
+
+- **No one thing.** Every redesign of this round has taken a few percent off a flat profile ([decisions 520](../decisions/520-the-ack-mark-goes-ahead.md) to 543). Even one fsync, which is unsafe, took only 0.6 ms off the median.
+- **At 2 TB the leader does all reading for writes,** and on [a machine of 8 cores](five-machines-at-two-terabytes.md) that is the limit, while the followers are half idle.
+- **A return** checks rows at 550 ns each, of which RocksDB's iterator is 60%, and gets little of a busy machine.
