@@ -364,4 +364,5 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on refusals, barriers and the mark sent ahead](runs/attack-on-refusals-barriers-and-marks.md) | No lost write or wrong answer. A client that had stalled had its reads refused, which is fixed. |
 | [Where the time goes](runs/where-the-time-goes.md) | Each stage of a write and each node's threads, beside the limit, at 2 TB and at high rates. |
 | [Five machines at 2 TB](runs/five-machines-at-two-terabytes.md) | The main job at full size, with a machine for each node. |
+| [A whole cycle at 2 TB](runs/a-whole-cycle.md) | A lone node stays level and refuses nothing, but its p99 is 3 to 10 ms once it collects garbage. |
 | [A leader that is lost at the peak](runs/a-leader-lost-at-the-peak.md) | The pauses stay at 10 and about 320 ms, as far as the cores can serve the load. |
