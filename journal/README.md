@@ -4,7 +4,7 @@ The journal is the project's history, and `docs/` describes its present. An entr
 that it names. It is not rewritten later, so older entries use words and file names that have changed
 since. [A list of words](words.md) translates them. Their links into `docs/` lead to the present page on that subject.
 
-[bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix and its test. [Thresholds and rare cases in operation](operating-details.md) has the detail that the manual leaves out.
+[bugs/](bugs/README.md) has a file for each bug: how it showed, its cause, its fix and its test. [One page](fixes-since-0.1.md) sums up the smaller fixes since version 0.1. [Thresholds and rare cases in operation](operating-details.md) has the detail that the manual leaves out.
 
 ## Decisions
 
@@ -215,6 +215,8 @@ the next number.
 | 510 | [A return still proves every row](decisions/510-a-return-at-two-terabytes.md) | 120 million keys take 29 s. Three minutes for 2 TB are not met, and RocksDB's iterator is most of the rest. |
 | 511 | [The tail of a catch-up is not its rate](decisions/511-the-tail-of-a-catch-up.md) | Six designs gained nothing, with a third of the cores idle. The cause is still unknown. |
 | 512 | [A large base outruns the writes](decisions/512-a-base-that-ends.md) | It goes on after a failure, but not after a restart. |
+| 620 | [A return merges its own tables, and reads its slots meanwhile](decisions/620-a-return-merges-its-tables.md) | The receiver's merge takes a quarter of the time of RocksDB's iterator. A return of 2 TB ends in 372 s, which is twice the target. |
+| 640 | [Values that are read stay in the page cache](decisions/640-values-that-are-read-stay-cached.md) | The p99 beside 20,000 scans a second falls from over 100 ms to 12 to 15. |
 | 411 | [The archive: runs of entries under a chain of manifests](decisions/411-the-archives-design.md) | A design, not yet built. |
 | 411 | [The archive: runs of entries under a chain of manifests](decisions/411-the-archives-design.md) | The design. 480 corrects it. |
 | 480 | [The archive as built](decisions/480-the-archive-as-built.md) | A writer learns only by looking, members take over by patience, and deleting needs no clock. |
@@ -244,6 +246,7 @@ the next number.
 | 550 | [A standby believes nothing until its source's log has met its own](decisions/550-standbys.md) | No driver knows of standbys, and staleness is the age of a question. |
 | 551 | [What standbys cost](decisions/551-what-standbys-cost.md) | One feed for 100, which idle at 0.003 cores each. A relaxed cluster's reads wait 90 ms there. |
 | 560 | [A promotion: a last entry that names its successor, and pledges](decisions/560-promotion.md) | A planned successor goes on with the same log, and a forced one is a seed on every voter. |
+| 600 | [A standby's key keeps its name](decisions/600-a-standbys-key-keeps-its-name.md) | Members accept an admitted key only under the names that it was admitted for, so a promotion needs no exception. |
 | 390 | [Under the adapters, a member sits out a lease](decisions/390-the-adapters-sit-out-a-lease.md) | One rule replaces announced moves, probation and the questions to learners. |
 | 391 | [An accepted loss waits for the old members](decisions/391-an-accepted-loss-waits-for-the-old-members.md) | Only the operator can say that one is dead. |
 | 392 | [The adapters compare histories](decisions/392-the-adapters-compare-histories.md) | The last holder of an entry stops, and keeps it. |
@@ -253,8 +256,15 @@ the next number.
 | 363 | [Round samples](decisions/363-round-samples.md) | A few hashes show a short fork after any absence. |
 | 412 | [The last losses](decisions/412-the-last-losses.md) | A relaxed leader gives up what only it holds. Round samples are in. What the second recovery would need. |
 | 570 | [The log writes ahead only early in a sync](decisions/570-few-requests-a-second.md) | Volumes of 100 IOPS keep their leader. |
+| 630 | [No arrangement of the leader's readers gains at 2 TB](decisions/630-the-leaders-readers-are-not-the-limit.md) | 21 variants of pools, priorities, polling and placement. A cheaper search would save 7% of their CPU time. |
+| 631 | [Leadership stops going round](decisions/631-leadership-stops-going-round.md) | From the third starved leader in a row on, each stays twice as long. |
+| 610 | [The tail under collection is partly the bed's](decisions/610-the-tail-under-collection.md) | One thread did all the work of the emulated disk. Two changes to the product gained nothing. |
 | 571 | [`Snapshot` streams a base, and `MemberUpdate` is a removal and an addition](decisions/571-snapshot-and-member-update.md) | Neither adds a way to build a state or to keep a vote. |
 | 572 | [A preferred follower bids, and zones are only labels](decisions/572-zones-and-leader-priority.md) | Elections know nothing of priorities. A preferred node that gave way rests. |
+| 650 | [The longest wait at the peak is a lookup](decisions/650-the-longest-wait-at-the-peak.md) | Each hand-off at 100,000 writes/s. Small states become resident, which saves 4 µs a write. No other layout of threads won. |
+| 660 | [One account of the last room on a disk](decisions/660-one-account-of-the-last-room.md) | Entries wait outside the log, and a refused write measures a quota. Supersedes 275. |
+| 661 | [A ballast for the shared log](decisions/661-a-ballast-for-the-shared-log.md) | A preallocated file becomes the next segment, so a full disk can be trimmed. |
+| 680 | [`top` reads a sample that is always taken](decisions/680-top.md) | Kept only as a patch. A reservoir of 1,024 requests for each 10 s, which the command adds up. |
 
 ## Run logs
 
@@ -307,6 +317,7 @@ These record measurements and test runs in the order in which they were made, th
 | [The main job at `d6a16e4`, against `6aff338` and PostgreSQL](runs/main-job-at-d6a16e4.md) | The same, with the highest rates and the loss of a leader. |
 | [The main job at `9d264df`, against `6aff338` and PostgreSQL](runs/main-job-at-9d264df.md) | The same, with faults, deletes, and polling switched off. |
 | [The main job of version 0.1](runs/main-job-at-e9cc2c4.md) | Beside `6aff338`, the baseline, PostgreSQL and etcd, on quiet and busy hosts, with each miss's distance from the roofline. |
+| [Version 0.2 on a busy host](runs/version-0.2.md) | Beside `5eeee02e`, the baseline, PostgreSQL and etcd. It keeps up with 100,000/s and a surge where the last release does not. |
 | [The outside check at `03aa6f9`](runs/outside-check-03aa6f9.md) | No random run broke a promise. Two cases failed, probably both through their set-ups, and one unit test has become weaker. |
 | [What the builds with one fsync missed](runs/misses-with-one-fsync.md) | Failover, bursts, hostile clients, overload and five VMs, before decision 68. |
 | [Kubernetes on five nodes](runs/kubernetes.md) | A real control plane through faults, beside etcd. |
@@ -336,6 +347,8 @@ These record measurements and test runs in the order in which they were made, th
 | [The outside check at `9d264df`](runs/outside-check-9d264df.md) | After those fixes: no wrong answer, no loss beyond `possible_loss`, and no new bug. One case's set-up did not work. |
 | [New outside cases for version 0.1](runs/outside-cases-for-version-0.1.md) | Leases, history and rights held under faults at 40,000 writes/s. The import had two bugs, since fixed. |
 | [The outside check at `e9cc2c4`](runs/outside-check-e9cc2c4.md) | The last check of version 0.1. No wrong answer, and no loss beyond `possible_loss`. `make faults-peak` did not pass: one run had no leader for 39 s on an overloaded machine, and the other outgrew its memory. |
+| [The outside check at `291e7290`](runs/outside-check-291e7290.md) | The first pass for version 0.2. No loss and no wrong answer. It found a misleading refusal of `Add`, a scrub that falls behind at the peak, and four tests that were out of date. |
+| [The outside check at `8fa9b2de`](runs/outside-check-8fa9b2de.md) | The last check of version 0.2. No wrong answer, and no loss beyond `possible_loss`. An interrupted recovery offered too few writes, which is fixed. A full follower can wait for room. |
 | [The peak run reaches a verdict](runs/the-peak-run-reaches-a-verdict.md) | The mounted disks took the memory, and each scan or transfer lengthened the next. The run now changes clusters. |
 | [The promises before version 0.1](runs/promises-before-version-0.1.md) | The list whose numbers the earlier outside checks cite. |
 | [Tidemark, etcd and the floor at `84ff2b0`](runs/results-at-84ff2b0/README.md) | Latency against load, when a write waited for one fsync. |
@@ -358,11 +371,16 @@ These record measurements and test runs in the order in which they were made, th
 | [An attack on collection and restores](runs/attack-on-collection-and-restores.md) | No lost write or wrong answer. A restore outgrew `--memory-limit` and hid the cause of a fault, which is fixed. |
 | [An attack on standbys](runs/attack-on-standbys.md) | No single fault gave a wrong answer. One without its log could mix two histories, and one on a narrow link never caught up. Both are fixed. |
 | [An attack on resident tables, faster returns and the new hash](runs/attack-on-the-stores-speed-work.md) | An old view could miss a row, no checkpoint opened without direct I/O, and a base trusted its bucket too far. All are fixed. |
+| [A second reading of the loss report and of five tests](runs/second-reading-of-the-loss-report.md) | The narrowed report holds, but the manual understated it. The recorder and two cases were weaker, and have been tightened. |
+| [An attack on standbys' keys, starved leaders and `top`](runs/attack-on-standby-keys-and-top.md) | No loss, wrong answer or leak. A seed refused members that had been standbys, and odd keys cost `top` 685 MB. Both are fixed. |
 | [An attack on promotion](runs/attack-on-promotion.md) | No lost write, double sale or stale answer. A winner could halt for a loser, a loser could replace the winner, and a move onto full disks stopped both regions. All are fixed. |
 | [An attack on the archive](runs/attack-on-the-archive.md) | Restores were exact through every fault. One wrong clock could prune the past or move `--until`, and an emptied archive raised no alarm. All are fixed. |
 | [An attack on the meetings and etcd's routines](runs/attack-on-meetings-and-routines.md) | No lost write or wrong answer. An odd certificate could name another user, a forked follower named the wrong cause, and three tests had become weaker. All are fixed. One old disk can halt a sound member. |
 | [An attack on refusals, barriers and the mark sent ahead](runs/attack-on-refusals-barriers-and-marks.md) | No lost write or wrong answer. A client that had stalled had its reads refused, which is fixed. |
+| [An attack on the merge of tables, and on cached values](runs/attack-on-the-merge-and-cached-values.md) | No lost write or wrong answer in 137 returns. One could keep a table that RocksDB cannot open, which is fixed. |
+| [An attack on the last room of a disk](runs/attack-on-the-last-room.md) | No lost write or wrong answer. A delete could free nothing on a full disk, a Btrfs quota kept the ballast, and a killed trial kept its room. All are fixed. |
 | [Where the time goes](runs/where-the-time-goes.md) | Each stage of a write and each node's threads, beside the limit, at 2 TB and at high rates. |
 | [Five machines at 2 TB](runs/five-machines-at-two-terabytes.md) | The main job at full size, with a machine for each node. |
-| [A whole cycle at 2 TB](runs/a-whole-cycle.md) | A lone node stays level and refuses nothing, but its p99 is 3 to 10 ms once it collects garbage. |
+| [A whole cycle at 2 TB](runs/a-whole-cycle.md) | A lone node stays level and refuses nothing, and its p99 is 4 to 6 ms once it collects garbage. On an earlier bed it was 3 to 10. |
 | [A leader that is lost at the peak](runs/a-leader-lost-at-the-peak.md) | The pauses stay at 10 and about 320 ms, as far as the cores can serve the load. |
+| [Sixteen standbys](runs/sixteen-standbys.md) | They cost the members what one does, and served 8 to 9.5 times as much, on machines whose own limit was 11. |

@@ -104,8 +104,9 @@ near the election timeout means that its machine or its driver stood still, and 
 
 - `etcdctl move-leader` to a node that is much further from the others is undone within seconds.
 - A lack of CPU is seen only through Linux's `/proc/thread-self/schedstat`, and only a follower on a machine with idle cores can win.
-- If every node has a CPU quota that is enough to follow but not to lead, there is one needless change of leader in five minutes. The same
-  holds if every link is too small, but lets an idle node send a burst at full speed. If writes time out as well, the leader changes
+- If every node has enough CPU to follow but not to lead, there are two needless changes of leader. The third leader stays for ten minutes, and each
+  later one for twice as long, up to 80 minutes. While writes time out, those times are 30 s to 4 minutes.
+- There is one needless change in five minutes if every link is too small, but lets an idle node send a burst at full speed. If writes time out as well, the leader changes
   every few seconds until the load falls.
 - A slow leader causes a backlog, and shedding writes would hide it. So a node waits for a queue of 0.5 s before it sheds a load that it has served before,
   and for up to 3.6 s if it has just won a trial or seen a new term.

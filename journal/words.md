@@ -14,8 +14,8 @@
 | baseline | The usual time of an fsync or a commit while background work is at its floors. |
 | batch (of writes) | Up to 32 writes that the leader queues, prefetches, orders and answers together. |
 | bucket | A run of consecutive keys whose number is stored, so that a range can be counted without a scan. |
-| chore | Background work that the leader does by sending requests to itself. They are evaluated like a client's. |
-| clear | The row with which a large delete *hides* the older rows of its span, until they are swept. |
+| chore (now a background task) | Background work that the leader does by sending requests to itself. They are evaluated like a client's. |
+| clear (now a range tombstone) | The row with which a large delete *hides* the older rows of its span, until they are swept. |
 | command (of the state) | Any request but a range, a put, a delete or a transaction. `Compact` is one. |
 | contradicted | A node is *contradicted* if it holds an entry as committed that the cluster does not have, or if its state differs from a majority's. |
 | debt | How far garbage collection has fallen behind the writes, in bytes. It sets the collector's speed, and beyond that slows the clients. |

@@ -2,6 +2,7 @@
 # Each takes SEED, and leaves timelines and reports under out/.
 
 SEED ?= 0
+API ?= etcd
 FAULTS := target/release/tidemark-faults
 
 .PHONY: drill faults faults-peak faults-large faults-churn faults-soak fleet many-files upgrade-test
@@ -18,8 +19,9 @@ faults: build
 
 # Every scenario in both modes at 40,000 writes/s. It needs 12 idle cores and 50 GB, because the
 # runner holds the five disks in memory. A cluster is judged and replaced once it has 4 million writes.
+# With API=extended, the clients also use the batched stream and Add.
 faults-peak: build
-	$(FAULTS) run --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --cluster-writes 4000000 --out out/faults-peak
+	$(FAULTS) run --seed $(SEED) --runs 2 --jobs 1 --rate 40000 --api $(API) --cluster-writes 4000000 --out out/faults-peak
 
 # Five nodes at 40,000 writes/s grow to two million keys, go through three returns and a replaced
 # disk, and must then hold the same rows. An odd SEED runs the relaxed mode. It takes seven minutes,

@@ -1,7 +1,7 @@
 # The deterministic simulator: see docs/testing.md. `make test` runs the first 6,000 seeds, and 1,024 that mix all features.
 
 # From this seed on, any 512 seeds in a row have every mix of features.
-SIM_SEED ?= 10000000000
+SIM_SEED ?= 20000000000
 SIM_SEEDS ?= 100000
 
 .PHONY: sim-soak sim-mutants

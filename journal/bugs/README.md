@@ -10,15 +10,15 @@ The index is by main cause. It is model-labelled, from each file's title and the
 |---|---|
 | [An old, copied or empty disk was believed](#an-old-copied-or-empty-disk-was-believed) | 55 |
 | [Damage or an error was taken for absence, or cost more than it had to](#damage-or-an-error-was-taken-for-absence-or-cost-more-than-it-had-to) | 40 |
-| [A check was too weak, or missing](#a-check-was-too-weak-or-missing) | 21 |
+| [A check was too weak, or missing](#a-check-was-too-weak-or-missing) | 22 |
 | [Steps were made durable in the wrong order, or not at all](#steps-were-made-durable-in-the-wrong-order-or-not-at-all) | 27 |
-| [What one path knew did not reach another](#what-one-path-knew-did-not-reach-another) | 30 |
-| [Two calls or messages crossed](#two-calls-or-messages-crossed) | 28 |
+| [What one path knew did not reach another](#what-one-path-knew-did-not-reach-another) | 31 |
+| [Two calls or messages crossed](#two-calls-or-messages-crossed) | 29 |
 | [A name or an address was taken for an identity](#a-name-or-an-address-was-taken-for-an-identity) | 23 |
-| [A right, a certificate or a secret was mishandled](#a-right-a-certificate-or-a-secret-was-mishandled) | 32 |
-| [Memory or work had no bound, or the wrong one](#memory-or-work-had-no-bound-or-the-wrong-one) | 51 |
-| [Room on the disk was guessed](#room-on-the-disk-was-guessed) | 24 |
-| [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 36 |
+| [A right, a certificate or a secret was mishandled](#a-right-a-certificate-or-a-secret-was-mishandled) | 34 |
+| [Memory or work had no bound, or the wrong one](#memory-or-work-had-no-bound-or-the-wrong-one) | 52 |
+| [Room on the disk was guessed](#room-on-the-disk-was-guessed) | 28 |
+| [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 37 |
 | [A clock or a duration was trusted](#a-clock-or-a-duration-was-trusted) | 13 |
 | [Another program did not do what we assumed](#another-program-did-not-do-what-we-assumed) | 37 |
 | [Input or the surroundings were other than expected](#input-or-the-surroundings-were-other-than-expected) | 17 |
@@ -140,6 +140,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [A node that had lost a slot believed one peer's wrong copy](a-lost-slot-let-in-a-wrong-last-copy.md)
 - [A node that had lost a slot believed a single peer](a-node-without-its-slot-believed-one-peer.md)
 - [A return dropped a row that its donor had lost](a-return-dropped-a-row-that-its-donor-had-lost.md)
+- [A return kept a table that RocksDB cannot open](a-return-kept-a-table-that-rocksdb-cannot-open.md)
 - [A return missed changed rows](a-return-missed-changed-rows.md)
 - [A backup was called verified, and had none of its values](a-verified-backup-lacked-its-values.md)
 - [An import succeeded with less than etcd had, or refused a sound etcd](an-import-succeeded-with-less-than-etcd-had.md)
@@ -174,6 +175,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [A trim overtook an append on a full disk](a-trim-overtook-an-append-on-a-full-disk.md)
 - [A witness was killed before it had saved an opening](a-witness-was-killed-before-it-had-saved-an-opening.md)
 - [A removal was acknowledged, and then known to nobody](an-acknowledged-removal-was-forgotten.md)
+- [An interrupted recovery forgot the log that was set aside](an-interrupted-recovery-forgot-the-log-that-was-set-aside.md)
 - [An interrupted rescue asks for a span that is not missing](an-interrupted-rescue-asks-for-more.md)
 - [Early commits lost a damaged last write, and kept a sound majority waiting](early-commits-lose-a-damaged-last-write.md)
 - [Pruning left a state that no tool could read](pruning-spoiled-the-last-copy.md)
@@ -183,6 +185,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 ## What one path knew did not reach another
 
+- [A node without a cluster told an `Add` to finish the upgrade](a-node-without-a-cluster-asked-for-an-upgrade.md)
 - [A backup or a snapshot forgot a relaxed cluster's loss](a-backup-forgets-a-relaxed-loss.md)
 - [A backup of rows that were known to differ was called whole](a-backup-of-differing-rows-was-called-whole.md)
 - [A backup with unreleased spans was called whole](a-backup-with-unreleased-spans-was-called-whole.md)
@@ -242,6 +245,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [Serializable reads went back in time on one node](serializable-reads-went-back.md)
 - [A linearizable MemberList lacked the change that its node had just acknowledged](the-member-list-was-stale.md)
 - [The winner of two promotions halted for the loser, or was replaced by it](the-winner-of-two-promotions-was-stopped.md)
+- [A late planned promotion made the winner halt, or replaced it](two-late-promotions-undid-the-winner.md)
 - [Two revocations of one lease succeeded](two-revocations-of-one-lease-succeeded.md)
 - [Two runs of `backup --resume` left a verified backup that could not be restored](two-runs-spoilt-a-verified-backup.md)
 
@@ -305,6 +309,8 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [`restore`, run as root, followed links that the node's user had planted](root-followed-a-planted-link.md)
 - [The audit log could be forged and silenced](the-audit-log-could-be-forged-and-silenced.md)
 - [The peer port was open in plain text by default](the-peer-port-was-open-by-default.md)
+- [A standby's certificate took a member's seat](a-standbys-certificate-took-a-members-seat.md)
+- [A seed refused the members that had once been standbys](a-seed-refused-members-that-had-been-standbys.md)
 
 ## Memory or work had no bound, or the wrong one
 
@@ -359,6 +365,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [Reading the past of a swept range took quadratic time](the-past-of-a-swept-range-took-quadratic-time.md)
 - [Requests that a watch had yet to read took memory that nothing counted](unread-requests-were-not-charged.md)
 - [Every watcher looked at every event](watchers-of-other-keys-slowed-every-write.md)
+- [A batch of expiries that did not fit an entry was sent for ever](a-batch-of-expiries-was-never-split.md)
 
 ## Room on the disk was guessed
 
@@ -373,6 +380,10 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [A log did not open on a full disk after many terms](a-log-did-not-open-on-a-full-disk-after-many-terms.md)
 - [A move onto full disks stopped both regions](a-move-onto-full-disks-stopped-both-regions.md)
 - [A rationed backlog came at one append in two election timeouts](a-rationed-backlog-came-one-append-at-a-time.md)
+- [A shared log could not trim a full disk](a-shared-log-could-not-trim-a-full-disk.md)
+- [A killed trial of a quota kept its room](a-killed-trial-kept-its-room.md)
+- [Btrfs at its quota kept the ballast](btrfs-at-its-quota-kept-the-ballast.md)
+- [Unsealed values kept a delete from freeing a full disk](unsealed-values-kept-a-delete-from-freeing-a-disk.md)
 - [A return asked for too little room](a-return-asked-for-too-little-room.md)
 - [The conversion to version 3 refused a node that the earlier build had served](an-upgrade-refused-a-full-or-crashed-node.md)
 - [After a restart, compactions filled a nearly full disk](compactions-after-a-restart-filled-the-disk.md)
@@ -389,6 +400,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 ## One slow or stuck thing held up others
 
+- [The scrub falls behind its rate under load](the-scrub-falls-behind-its-rate.md)
 - [A base waited for ever after the archive was emptied](a-base-waited-for-ever-after-the-archive-was-emptied.md)
 - [A standby never caught up, and refused a watch that a member serves](a-standby-never-caught-up.md)
 - [A backup held up the repair that it was waiting for](a-backup-held-up-the-repair-that-it-awaited.md)

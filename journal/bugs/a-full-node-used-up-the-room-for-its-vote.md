@@ -1,6 +1,8 @@
 # A full node used up the room for its vote, and a reboot then stopped the cluster
 
-**The fix of b4a358d9 that is described here was undone,** so the bug is open. A tester showed that a follower at its floor took no backlog although that fitted, so a full cluster with one member down served no delete.
+**Fixed by [one account of the last room](../decisions/660-one-account-of-the-last-room.md).** A node accepts no entry that its log could not write. `overwrites-take-the-room-for-a-vote` was seen to fail first. The rest of this page describes earlier attempts.
+
+The fix of b4a358d9 was undone. A tester showed that a follower at its floor took no backlog although that fitted, so a full cluster with one member down served no delete.
 
 **Cases** `full-disk-restart-reboot`, `full-disk-reboot-reboot`, `full-disk-stall-reboot`
 
@@ -38,14 +40,14 @@ Entries that have yet to commit, such as deletes, may still go below the floor.
 
 ## A floor only for a backlog that cannot fit
 
-This rule is in the code today. The leader's count leaves out its open segment, and the node allows a segment more, so 100 MB passed for a backlog that fits in 2 MiB.
+The leader's count leaves out its open segment, and the node allows a segment more, so 100 MB passed for a backlog that fits in 2 MiB.
 The leader also says how many bytes of live values the node lacks, which is never more than the missed log. At its floor, a node now takes no entries if those exceed its free space, all its ballast and what its log has reserved.
 Deletes count for nothing in that, so `floor-stops-deletes-2` and `floor-counts-the-memtable`, which undid the first floor, pass.
 
 `backlog-takes-the-room-for-a-vote` failed in its one run before, and passed five runs of five after. A first form, which ignored the log's reserved space, passed 15 of 16.
 In the other run the two sound nodes served, but the full one had run out of room during the set-up, and restarted twice. `a_node_at_its_floor_refuses_a_backlog_only_if_that_cannot_fit` covers the rule, and was not run without it.
 
-**Still open** A backlog of overwrites, short values or deletes has few live bytes, and still passes. So do entries that arrive before the leader's answer. The case stays listed.
+**Open at that time** A backlog of overwrites, short values or deletes has few live bytes, and still passes. So do entries that arrive before the leader's answer. The case stays listed.
 
 `full-disk-last-stretch` once failed on a busy machine, where a node ran out of room. It passed in four more runs, on three builds, so we could not trace that.
 

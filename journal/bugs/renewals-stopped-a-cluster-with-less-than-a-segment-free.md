@@ -1,6 +1,8 @@
 # Renewals stopped a cluster that had less than a segment free
 
-**The fix of b4a358d9 that is described here was undone,** so the bug is open. It came with [a floor](../decisions/275-a-floor-for-catching-up.md) that stopped deletes. The log's limit on a segment's growth (6783ed67) went with it. Only the price of a snapshot stays corrected.
+**Fixed by [one account of the last room](../decisions/660-one-account-of-the-last-room.md).** Entries wait outside the log and leave room for a snapshot, and segments shrink with the room. The rest of this page describes earlier attempts.
+
+The fix of b4a358d9 was undone. It came with [a floor](../decisions/275-a-floor-for-catching-up.md) that stopped deletes. The log's limit on a segment's growth (6783ed67) went with it. Only the price of a snapshot stays corrected.
 
 **Found by** A tester, as a lead. A developer made it repeat.
 
@@ -17,7 +19,7 @@ The case was seen to fail first. The Rust tests were not run without their fixes
 
 **Cost** Small segments and more transfers on a full disk. A node may still stall for 10 s and restart, because the last eighth of the ballast is released only for that.
 
-**Still open** The case still fails, since it allows one restart. Renewals went on in three runs of three, but in each some node restarted twice, and in two runs one then waited for room.
+**Open at that time** The case still fails, since it allows one restart. Renewals went on in three runs of three, but in each some node restarted twice, and in two runs one then waited for room.
 After a restart with 1 MiB free, the log can take that room before the first snapshot is due. A node that awaits a fetch can also fill its disk with the log that it follows.
 
 We tried a snapshot every 100 ms in the last 2 MiB. One run of three passed, and one still left a node waiting. More snapshots now seemed to fail while the other program took the space, which also costs a restart, so we left that out.

@@ -19,7 +19,7 @@ Both were found on real processes, by [an attack](../runs/attack-on-promotion.md
    so that one gets no majority without a run that sees the ballot. Such a run refuses, and names the standbys to leave out. It goes on if the earlier successor serves, since the later run then never got to its claim.
    That was not enough: seed 76,753 of the simulator had the third run overtake the second, whose standbys then answered as voters, and were skipped. The second now ends when it sees that. The first guess at that seed, a planned run that lifts the holds, was wrong.
    The other way was to let the winner ignore the loser. But a node cannot tell that a later cluster will never serve, and that would weaken the fence.
-2. A standby refuses the orders of a pledge once it follows another cluster than the pledge would replace. One that lags behind the last entry, and has the winner as its source already, could still pass the order on. That loses nothing, and was not seen.
+2. A standby refuses the orders of a pledge once it follows another cluster than the pledge would replace. One that lags behind the last entry, and has the winner as its source already, could still pass the order on. That was [fixed later](two-late-promotions-undid-the-winner.md).
 
 Both only add refusals. The model is unchanged.
 

@@ -1,6 +1,6 @@
 # A floor for catching up
 
-**The fix of b4a358d9 that is described here was undone,** so the bug is open. A tester showed that a follower at its floor took no backlog although that fitted, so a full cluster with one member down served no delete. The next try should apply the floor only if the missed bytes do not fit.
+**Superseded by [660](660-one-account-of-the-last-room.md).** The fix of b4a358d9 that is described here was undone. A tester showed that a follower at its floor took no backlog although that fitted, so a full cluster with one member down served no delete. The next try should apply the floor only if the missed bytes do not fit.
 
 The labels are model-labelled.
 

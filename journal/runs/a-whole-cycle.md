@@ -48,3 +48,28 @@ These ran on a quiet AMD VM, beside `a0420f22`, three times each in turn, as p50
 | A surge of 120,000/s for 2 s | 6.7 / 17, 6.2 / 13, 6.8 / 18 | 5.5 / 19, 5.9 / 13, 5.3 / 11 |
 
 One run at 2 TB killed the leader after 40 s. It took 4.2 / 13.6, refused nothing and had no wrong answer. 3,189 calls ended with their connections to the killed node.
+
+## Again, at `66dd7627`
+
+The same command ran on 18 cores of an AMD VM, with [a bed whose disk has eight threads](../decisions/610-the-tail-under-collection.md), and with the scrub [keeping its rate](../bugs/the-scrub-falls-behind-its-rate.md). It is one run.
+Fault tests ran on the other cores during the first ten minutes, which are not judged. Those made the sender late, so the scenario itself gives no verdict on latency.
+
+**Eight of the 13 judged minutes met the budget, and so did the last seven. The worst had a p99 of 6.0 ms.** The tail no longer grows. Nothing was refused, no answer was wrong, and space, memory and debt stayed level.
+The machine and the bed both differ from the run above, and no change to the product was meant to shorten this tail. So this is a better measurement, and no gain.
+
+| Minute | p50 / p99 / p99.9, ms | Reads' p99 | State, GB | Debt, MB | Cores | Written, MB/s | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| 10 | 1.2 / 4.1 / 6 | 3.6 | 2803.8 | 0 | 7.2 | 234 | 0.5 |
+| 11 | 1.5 / 5.5 / 11 | 5.1 | 2797.8 | 100 | 7.5 | 451 | 0.4 |
+| 12 | 1.9 / 6.0 / 9 | 5.6 | 2787.6 | 0 | 7.8 | 510 | 0.4 |
+| 13 | 1.7 / 5.5 / 10 | 5.1 | 2775.9 | 0 | 7.4 | 556 | 0.5 |
+| 14 | 1.6 / 5.1 / 7 | 4.6 | 2775.8 | 0 | 7.6 | 318 | 0.7 |
+| 15 | 1.5 / 4.6 / 8 | 4.1 | 2776.2 | 0 | 7.3 | 283 | 0.9 |
+| 16 | 1.7 / 5.4 / 8 | 4.9 | 2776.9 | 100 | 7.4 | 287 | 1.3 |
+| 17 | 1.6 / 4.6 / 8 | 4.1 | 2777.1 | 0 | 7.3 | 287 | 1.0 |
+| 18 | 1.3 / 4.0 / 6 | 3.5 | 2777.6 | 0 | 7.0 | 289 | 0.4 |
+| 19 | 1.3 / 4.1 / 9 | 3.6 | 2777.9 | 100 | 7.0 | 299 | 0.7 |
+| 20 | 1.3 / 4.0 / 6 | 3.5 | 2778.0 | 0 | 7.0 | 300 | 0.6 |
+| 21 | 1.4 / 4.3 / 7 | 3.9 | 2778.1 | 0 | 7.2 | 310 | 0.6 |
+| 22 | 1.3 / 4.1 / 6 | 3.6 | 2777.6 | 0 | 7.0 | 300 | 0.4 |
+| 23 | 1.5 / 4.9 / 11 | 4.2 | 2778.0 | 0 | 7.1 | 280 | 1.6 |

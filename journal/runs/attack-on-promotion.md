@@ -37,4 +37,4 @@ One case was wrong: `promotion-restores` exported the first revision after a for
 ## Not tried
 
 TLS, S3, wrong clocks, large states and high rates: the recorded clients made a few hundred calls a second. A damaged `PROMOTION` file. Changes of members during a move. A forced rival beside a planned one that shares no standby, which nothing decides.
-A planned run that looks before the region is lost, and takes its pledges after a forced run, lifts that one's holds. On paper, its successor could then halt for the forced one's claim. No run showed that.
+A planned run that looks before the region is lost, and takes its pledges after a forced run, lifts that one's holds. On paper, its successor could then halt for the forced one's claim. No run showed that, but [the simulator later did](../bugs/two-late-promotions-undid-the-winner.md).

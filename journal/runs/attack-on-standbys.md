@@ -6,7 +6,7 @@ By someone who had not written them, on real processes, with the outside cases `
 
 - [A standby without its log mixed two histories](../bugs/a-standby-without-its-log-mixed-two-histories.md), and one without its state followed another cluster. Each takes two faults.
 - [A standby never caught up](../bugs/a-standby-never-caught-up.md) over a narrow link, or behind a source that was cut off. A new one refused a watch from its own revision.
-- **Open:** a standby's certificate that also covers a member's host takes that member's seat, even after its removal (`standby-certificate-speaks-as-member`). Members would have to remember the keys of removed standbys, and exempt promoted ones.
+- [A standby's certificate took a member's seat](../bugs/a-standbys-certificate-took-a-members-seat.md) if it also covered that member's host, even after its removal.
 
 ## What held
 

@@ -41,3 +41,24 @@ The ten that it printed are deletes of keys that both loads delete first, and th
 - **The leader's readers starve its driver.** 23 of them waited for a core, and the driver ran for 26% of the time and waited for 71%.
 - **Leadership then goes round.** A leader that waits for a core gives way to a follower, which is just as short once it leads. That happened five times in 12 minutes.
 - Collection and compaction take another 0.7 to 1.3 cores on each node once the history has filled. A run of under ten minutes does not show them.
+
+## A second question
+
+The answers above were never judged, no node needed a transfer, and [the rule against leadership going round](../decisions/631-leadership-stops-going-round.md) has not run on real machines.
+On the same six machines, at the 20,000 writes/s that they can hold, are all answers right through collection, a return from behind the log and a killed leader? And does an overloaded leader now stay?
+
+One run of 20 minutes at `0e9eb469` had 12 GiB for each node, four minutes of history and 1 GiB of log. These were older processors, without AVX-512, and their hosts stole 0.4 to 0.9 cores on average, and at times over 2.
+A follower was killed after 300 s, and the leader after 1,080 s. Each stayed away for 90 s.
+
+| | Result |
+|---|---|
+| Answers | **None was wrong** among 24 million writes and 6 million reads, and 9,999 keys were read back |
+| Writes | 19,100/s were served. **4.5% were refused,** and 15,008 had no answer. The answered ones took 65 / 799 ms at p50 / p99 |
+| The longest gap between acknowledgements | 271 ms, also through the killed leader |
+| The return | **It finished, in about 15 minutes.** The state was installed 788 s after the fetch began. The node then applied 15 million entries in 100 s, mostly after the load had ended |
+| Leadership | **It still moved nine times,** each time because the leader waited for a core for 62 to 79% of the time |
+
+- The proof did 54% in its first 190 s, and then a quarter of that pace. That change came just after a change of leader, but we did not find its cause. Both ends' disks compute their rows, which costs more than the proof does.
+- The stall after the proof [that one machine showed](../decisions/620-a-return-merges-its-tables.md) did not occur, although this build lacks its fix.
+- **The rule of decision 631 does not stop the moves here.** They came 1 to 5 minutes apart, which is what it allows while writes time out. The count began again after the kill.
+- These machines are too weak for this load beside the bed, so the run says nothing about the budget.

@@ -197,3 +197,8 @@ No seed lost a write or gave a wrong answer.
 | About one seed in 10,000 caught `SkipVerification` | One mixed seed in 11 rolls back a node that can hear nobody. 21 of the first 1,500 catch it, and `make test` requires one |
 
 A full disk still excuses every refusal for room, and the operator still adopts whichever node is named. Neither can hide a loss: a refused write must not commit, and no disk that was rolled back is adopted.
+
+## With moves of seats and leader priorities
+
+From seed 20,000,000,000 on, half of the runs move seats to other machines and at times back, and half give the machines priorities. A bid needs 10 s with one leader, so the faults of such a run rest once, until about the hand-over.
+The 13,824 seeds from 20,000,000,512 on took 530 million steps. None lost a write or gave a wrong answer. One found [leases that never ended](../bugs/a-batch-of-expiries-was-never-split.md), which has to do with neither feature.

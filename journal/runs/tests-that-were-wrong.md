@@ -1114,3 +1114,8 @@ These were not wrong. A rule has replaced their expected result. Someone who wro
 | `a_value_whose_last_copy_is_in_the_log_of_a_node_that_falls_behind_is_not_lost` | The emptied log goes eventually, and not with the installation. | As strict about the value. The log must still go. |
 | `a_node_with_bad_memory_gives_no_wrong_answer` | The bit flips after the checks. | Still an expected failure, for the case that the guarantees name. |
 | `version_5_keeps_its_bytes_and_its_hashes` | Its payload passes through `written_at`, and a head may have 8 more bytes. | As strict. Those are the bytes that a cluster of version 11 gets. |
+
+## The fault runner and a full disk
+
+The runner required "not applied" or "outcome unknown" in each error for a write. Its full disks show free space, so until nodes [measured hidden quotas](../decisions/660-one-account-of-the-last-room.md) none raised the alarm.
+`all-disks-bad` then met etcd's "database space exceeded", whose words are fixed, and which the manual lists as not applied. The runner now takes that one message for a refusal, and its replay checks that no such write shows.

@@ -158,3 +158,15 @@ The regression on an empty store is gone. Beyond the noise, only the median at 1
 - **No one thing.** Every redesign of this round has taken a few percent off a flat profile ([decisions 520](../decisions/520-the-ack-mark-goes-ahead.md) to 543). Even one fsync, which is unsafe, took only 0.6 ms off the median.
 - **At 2 TB the leader does all reading for writes,** and on [a machine of 8 cores](five-machines-at-two-terabytes.md) that is the limit, while the followers are half idle.
 - **A return** checks rows at 550 ns each, of which RocksDB's iterator is 60%, and gets little of a busy machine.
+
+## At version 0.2
+
+No change since the table above has moved five nodes' latency at 2 TB, and their stages were not traced again.
+
+| At 2 TB and 40,000/s | p50 / p99, ms | Where it is |
+|---|---|---|
+| Five nodes, in the median 100 ms | 4.7 / 8.6 and 5.0 / 8.9, against 3.0 / 6.1 with 12 million keys | [Decision 630](../decisions/630-the-leaders-readers-are-not-the-limit.md), with each kind of thread's cores |
+| Five nodes during a return, which took 372 s | A median of 10.7, and p99s of 24 to 48, with a late sender | [Decision 620](../decisions/620-a-return-merges-its-tables.md) |
+| A lone node, in each minute of a cycle | 1.3 to 1.9 / 4.0 to 6.0 | [A whole cycle](a-whole-cycle.md) |
+
+The threads that wait most for a core are now the bed's. Going further needs five machines with real disks and at least 16 cores each.

@@ -26,6 +26,9 @@ pub enum Command {
         /// Its --peer-cert-file, if peers have TLS. Give this twice while the key is being replaced
         #[arg(long, value_name = "FILE")]
         peer_cert: Vec<PathBuf>,
+        /// Members of other names have that key too. Its holder can then speak as those, even after `standby remove`
+        #[arg(long, requires = "peer_cert")]
+        shared_key: bool,
         #[command(flatten)]
         endpoints: Endpoints,
     },
@@ -42,16 +45,24 @@ pub enum Command {
 
 pub fn run(command: &Command) -> Result<()> {
     match command {
-        Command::Add { name, peer_cert, endpoints } => {
+        Command::Add { name, peer_cert, shared_key, endpoints } => {
             let keys_max = Admitted::KEYS_MAX;
             ensure!(peer_cert.len() <= keys_max, "give --peer-cert at most {keys_max} times");
             let keys = peer_cert.iter().map(|it| Ok(key_hash_in(it)?.to_vec().into()));
             let standby = Admitted { keys: keys.collect::<Result<_>>()?, ..named(name)? };
-            change(endpoints, &ChangeStandbys { standby: Some(standby), is_removal: false })?;
+            change(
+                endpoints,
+                &ChangeStandbys {
+                    standby: Some(standby),
+                    is_removal: false,
+                    is_shared: *shared_key,
+                },
+            )?;
             outln!("{name} is admitted.");
         }
         Command::Remove { name, endpoints } => {
-            let removal = ChangeStandbys { standby: Some(named(name)?), is_removal: true };
+            let removal =
+                ChangeStandbys { standby: Some(named(name)?), is_removal: true, is_shared: false };
             let was_admitted = change(endpoints, &removal)?.get(name).is_some();
             ensure!(was_admitted, "{name} was not admitted: see `tidemark standby list`");
             outln!(

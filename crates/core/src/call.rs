@@ -156,8 +156,8 @@ pub type Answer = Result<Reply, Failure>;
 /// Identifies a client's call while it is open on this node.
 pub type CallHandle = usize;
 
-/// Identifies a request of one of a node's chores while it is open.
-pub type ChoreId = usize;
+/// Identifies a request of one of a node's background tasks while it is open.
+pub type BackgroundTaskId = usize;
 
 /// Who waits for an answer.
 #[derive(Debug)]
@@ -166,8 +166,8 @@ pub enum Origin {
     Client(CallHandle),
     /// The node of this name, which forwarded the call under this id.
     Peer(Name, u64),
-    /// One of the leader's own [chores](crate::Chore).
-    Leader(ChoreId),
+    /// One of the leader's own [background tasks](crate::BackgroundTask).
+    Leader(BackgroundTaskId),
 }
 
 impl Origin {

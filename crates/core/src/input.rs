@@ -48,6 +48,8 @@ pub enum Input<'a, C> {
 
     /// The condition of the disk. The host must find it out without touching the disk.
     Health(Health),
+    /// The disk has just been measured. If it is nearly full, the log may take only this much until the next such input.
+    LogRoom(Option<u64>),
     /// The disk can afford to retain this much more log than is configured.
     ExtraLogBytes(u64),
     /// Whether the whole log would cost far more to send to an empty disk than the state.
@@ -143,8 +145,6 @@ pub struct Health {
     pub lacks_room_for_log: bool,
     /// Whether the disk is full, and the cluster's state would fit there and free room.
     pub state_frees_room: bool,
-    /// How many bytes of a backlog the node may take until the next such input, if that is limited.
-    pub backlog_ration: Option<u64>,
     /// The work on the state that has stopped making progress, if any has. While there is a
     /// stall, the host should hand back the work that is queued behind it, as
     /// [`Self::NotPrefetched`], [`Self::NotDrafted`] and [`Self::NotRead`].
@@ -156,7 +156,6 @@ impl Health {
         replica.set_space(self.space);
         replica.set_lacks_room_for_log(self.lacks_room_for_log);
         replica.set_state_frees_room(self.state_frees_room);
-        replica.set_backlog_ration(self.backlog_ration);
         replica.set_stall(self.stall);
     }
 }

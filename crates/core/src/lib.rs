@@ -38,7 +38,7 @@
 //! | `shared_reads`, `barrier` | Serve small reads on the host's threads, with one wait in the core for many |
 //! | `applying` | Shows committed entries to reads at once, and passes them to the store in batches |
 //! | `forwarding` | Tracks the calls that a follower has passed to the leader, and finds out what became of them |
-//! | `chores` | On the leader: background work, which makes requests as a client would |
+//! | `background_tasks` | On the leader: background work, which makes requests as a client would |
 //! | `leases` | On the leader: measures time, and ends the leases whose time is up |
 //! | `admin` | Creates the cluster, and changes its members and its leader |
 //! | `pace`, `slow_leader` | Measure how well a node keeps up, and advise a slow leader to give way |
@@ -52,10 +52,10 @@ mod admin;
 mod admission;
 mod applying;
 pub mod archive;
+mod background_tasks;
 mod barrier;
 mod boot;
 mod call;
-mod chores;
 mod codec;
 mod departure;
 mod failure;
@@ -87,12 +87,14 @@ pub mod watchdog;
 mod writes;
 
 pub use self::admission::{Client, NewCall, Room};
+pub use self::background_tasks::{
+    AutoCompaction, BackgroundTask, Leading, Moment, Sweeping, TimeMarks,
+};
 pub use self::barrier::{Barrier, Pass};
 pub use self::boot::{LogDirectory, Storage, examine_log};
 pub use self::call::{
-    Allowance, Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Operation, Origin, Reply,
+    Allowance, Answer, BackgroundTaskId, CALL_TICKS_MAX, CallHandle, Operation, Origin, Reply,
 };
-pub use self::chores::{AutoCompaction, Chore, Leading, Moment, Sweeping, TimeMarks};
 pub use self::failure::{Failure, LockError, MemberError};
 pub use self::input::{Health, Input};
 pub use self::leases::CLOCK_INTERVAL_MAX;

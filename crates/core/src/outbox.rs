@@ -11,7 +11,7 @@ use tidemark_kv::EncodedResponse;
 use tidemark_log::Index;
 use tidemark_replica::{ELECTION_TICKS, Name};
 
-use crate::call::{Answer, CALL_TICKS_MAX, CallHandle, ChoreId, Origin, Reply};
+use crate::call::{Answer, BackgroundTaskId, CALL_TICKS_MAX, CallHandle, Origin, Reply};
 use crate::message::PeerMessage;
 use crate::output::Output;
 use crate::reply_memory::{PART_BYTES_MAX, Reservation};
@@ -26,7 +26,7 @@ pub(crate) struct Outbox {
     outputs: Vec<Output>,
     /// The answers to this node's own clients.
     answers: Vec<(CallHandle, Answer)>,
-    chore_answers: Vec<(ChoreId, Answer)>,
+    background_task_answers: Vec<(BackgroundTaskId, Answer)>,
     /// What is left to send of each large reply, by the node that asked and its id for the call.
     unsent: BTreeMap<(Name, u64), Unsent>,
     /// The size of the next part for each node that has asked for one.
@@ -49,7 +49,7 @@ impl Outbox {
         Self {
             outputs: Vec::new(),
             answers: Vec::new(),
-            chore_answers: Vec::new(),
+            background_task_answers: Vec::new(),
             unsent: BTreeMap::new(),
             part_bytes: BTreeMap::new(),
             part_bytes_max: (reply_bytes_max / 2).clamp(PART_BYTES_MAX, GROWN_PART_BYTES_MAX),
@@ -82,12 +82,14 @@ impl Outbox {
         self.answers.drain(..)
     }
 
-    pub fn has_chore_answers(&self) -> bool {
-        !self.chore_answers.is_empty()
+    pub fn has_background_task_answers(&self) -> bool {
+        !self.background_task_answers.is_empty()
     }
 
-    pub fn drain_chore_answers(&mut self) -> impl Iterator<Item = (ChoreId, Answer)> {
-        self.chore_answers.drain(..)
+    pub fn drain_background_task_answers(
+        &mut self,
+    ) -> impl Iterator<Item = (BackgroundTaskId, Answer)> {
+        self.background_task_answers.drain(..)
     }
 
     /// Gives the one answer to a call.
@@ -97,7 +99,9 @@ impl Outbox {
                 self.push(Output::Encode(Encoding::new(origin, reply, reservation)));
             }
             (Origin::Client(client), answer) => self.answers.push((client, answer)),
-            (Origin::Leader(chore), answer) => self.chore_answers.push((chore, answer)),
+            (Origin::Leader(background_task), answer) => {
+                self.background_task_answers.push((background_task, answer));
+            }
             (Origin::Peer(to, id), Ok(Reply::Encoded(reply, reservation))) => {
                 self.send_part(to, id, reply, reservation, now);
             }

@@ -45,6 +45,11 @@ impl CpuShares {
         self.running.saturating_add(self.waiting) >= 800 && self.rounds_per_second < 2000
     }
 
+    /// Whether this thread gets its core far sooner than the `other`.
+    pub(crate) fn waits_far_less_than(self, other: Self) -> bool {
+        self.running > 0 && self.contention() <= other.contention() / 4.0
+    }
+
     /// The time waited for each unit of time run. Unlike the shares, it compares a busy thread
     /// with one that has little to do.
     fn contention(self) -> f64 {
@@ -70,6 +75,11 @@ impl Pace {
         self.has_overdue_write || self.round_trip == Duration::MAX
     }
 
+    /// Whether it lacks CPU, which also delays its messages, and is not cut off.
+    pub(crate) fn is_only_starved(&self) -> bool {
+        self.cpu.is_starved() && self.round_trip < Duration::MAX
+    }
+
     /// Whether a faultless node would outdo this one.
     pub(crate) fn is_slow(&self) -> bool {
         mutant!(IgnoreSlowLeader => return false);
@@ -83,9 +93,8 @@ impl Pace {
         let is_far_quicker = !self.is_overloaded()
             && self.round_trip.saturating_sub(round_trip.saturating_mul(2)) >= ROUND_TRIP_GAIN_MIN;
         let is_as_quick = round_trip < self.round_trip.saturating_add(ROUND_TRIP_GAIN_MIN);
-        let has_far_more_cpu = self.cpu.is_starved()
-            && cpu.running > 0
-            && cpu.contention() <= (self.cpu.contention() / 4.0).min(0.5);
+        let has_far_more_cpu =
+            self.cpu.is_starved() && cpu.waits_far_less_than(self.cpu) && cpu.contention() <= 0.5;
         let has_as_much_cpu = self.cpu.is_starved() || !cpu.is_starved();
         (is_far_quicker && has_as_much_cpu) || (has_far_more_cpu && is_as_quick)
     }
@@ -195,7 +204,7 @@ pub(crate) mod tests {
         has_overdue_write: false,
     };
     pub const DISTANT: Pace = Pace { round_trip: ms(21), ..WELL };
-    const STARVED: Pace = Pace { cpu: cpu(200, 700), ..WELL };
+    pub const STARVED: Pace = Pace { cpu: cpu(200, 700), ..WELL };
     const OVERLOADED: Pace = Pace { cpu: cpu(700, 250), ..DISTANT };
 
     #[test]

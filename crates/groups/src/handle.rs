@@ -156,7 +156,9 @@ impl Groups {
 
     /// See [`Handle::set_short_of_space`](tidemark_log::Handle::set_short_of_space).
     pub fn set_short_of_space(&self, short: bool) {
-        self.shared.stream.set_short_of_space(short);
+        let mut state = self.shared.state.lock();
+        state.room.host_is_short = short;
+        self.shared.stream.set_short_of_space(state.room.is_short());
     }
 
     /// Identifies the log and its copies, wherever they lie.

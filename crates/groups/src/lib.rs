@@ -9,8 +9,9 @@
 //!
 //! `places` is a group's index into the stream, `group` its state, and `change` what a control record holds. `stream`
 //! and `votes` write the two logs, and `state` submits to both. `replay` and `open` recover, `read` reads, and `upkeep`
-//! gives space back. FORMAT.md says why a crash is safe.
+//! gives space back. `ballast` keeps the room for that. FORMAT.md says why a crash is safe.
 
+mod ballast;
 mod batch;
 mod change;
 mod codec;

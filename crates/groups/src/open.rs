@@ -17,6 +17,7 @@ use tidemark_log::{
 };
 
 use crate::Config;
+use crate::ballast::Ballast;
 use crate::change::States;
 use crate::codec::{Fields, Put};
 use crate::config::{STREAM_DIR, VOTES_DIR};
@@ -157,7 +158,9 @@ impl Found {
     }
 
     pub(crate) fn recover(self) -> Result<Opened> {
-        let Self { copied, disk, config, stream, votes, mut findings, .. } = self;
+        let Self { copied, disk, config, mut stream, votes, mut findings, .. } = self;
+        let [stream_ballast, votes_ballast] = Ballast::both(&config);
+        stream_ballast.give_if_full(&*disk, &mut stream);
         let session = votes.iter().fold(stream.meta.term, |term, it| term.max(it.meta.term)).0 + 1;
         match copied {
             Some(Copied::OtherFiles) => findings.other_files_in = session,
@@ -168,12 +171,13 @@ impl Found {
         let listener = Arc::new(OnceLock::new());
         let stream_log =
             stream.accept(findings.encode(session), listen(&listener, progress.clone()))?;
-        let votes = if let Some(votes) = votes {
+        let mut votes = if let Some(votes) = votes {
             votes
         } else {
             Log::set_aside(disk.clone(), config.of_votes())?;
             Log::examine(disk.clone(), config.of_votes())?
         };
+        votes_ballast.give_if_full(&*disk, &mut votes);
         let (has_headers, is_old) = (has_every_header(&votes), votes.copied.is_some());
         let has_headers = has_headers && (findings.pending_loss.is_some() || !is_old);
         let votes_log = votes
@@ -221,6 +225,7 @@ impl Found {
         });
         _ = listener.set(Arc::downgrade(&shared));
         shared.flush(shared.state.lock()).wait()?;
+        shared.refill_ballast();
         Ok(Opened { shared, logs: [stream_log, votes_log], findings })
     }
 }

@@ -13,6 +13,7 @@ use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_log::{Disk, Entry, Error, Handle, Position, ReadAhead, Reader, Result, Ticket};
 
+use crate::ballast::Room;
 use crate::batch::Batch;
 use crate::change::{Change, States};
 use crate::places::Seq;
@@ -53,6 +54,7 @@ pub(crate) struct State {
     /// Whether anything has changed since the last upkeep.
     pub needs_upkeep: bool,
     pub is_closing: bool,
+    pub room: Room,
     pub carried_bytes: u64,
 }
 
@@ -104,6 +106,9 @@ impl Shared {
         for (id, change) in &batch.changes {
             let user = || state.users.get(id);
             match change {
+                Change::Append { .. } if !state.room.has_ballast => {
+                    return Err(Error::Full { path: self.config.log.dir.clone() });
+                }
                 Change::Append { .. } if is_full && !user().is_some_and(|user| user.has_room) => {
                     return Err(Error::Busy { queued_bytes: self.stream.queued_bytes() });
                 }
@@ -214,6 +219,7 @@ impl State {
             trimmed: BTreeSet::new(),
             needs_upkeep: true,
             is_closing: false,
+            room: Room::default(),
             carried_bytes: 0,
         }
     }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tidemark_log::{Entry, Index, Result};
 
 use crate::GroupId;
+use crate::ballast::Ballast;
 use crate::batch::record_bytes;
 use crate::change::Change;
 use crate::group::Stamp;
@@ -60,7 +61,7 @@ impl Shared {
             // A log that has failed says so to the host by itself.
             let is_postponed = self.tidy(unreadable).is_err_and(|error| error.is_shortage());
             state = self.state.lock();
-            state.needs_upkeep |= is_postponed;
+            state.needs_upkeep |= is_postponed || !state.room.has_ballast;
         }
     }
 
@@ -73,10 +74,22 @@ impl Shared {
             self.release_segments()?;
             let cargo = self.choose_cargo(&mut unreadable);
             if cargo.is_empty() {
+                self.refill_ballast();
                 return Ok(());
             }
             self.carry(&cargo, &mut unreadable)?;
         }
+    }
+
+    /// Lets the groups append, once there is room for both ballasts.
+    pub fn refill_ballast(&self) {
+        if self.state.lock().room.has_ballast {
+            return;
+        }
+        let has_ballast = Ballast::both(&self.config).iter().all(|it| it.refill(&*self.disk));
+        let mut state = self.state.lock();
+        state.room.has_ballast = has_ballast;
+        self.stream.set_short_of_space(state.room.is_short());
     }
 
     /// The groups with entries that are soon to be carried, the largest first.

@@ -34,17 +34,18 @@ use crate::request::authorise::Verdict;
 use crate::request::request_ref::{Body, RequestRef};
 use crate::rows::attachments::attach;
 use crate::rows::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
-use crate::rows::clears::NAME_PREFIX;
 use crate::rows::effect::{detach, remove_key_with};
 use crate::rows::metered::Metered;
+use crate::rows::range_tombstones::NAME_PREFIX;
 use crate::state::layer::{Changes, Layered};
 use crate::{
-    Clear, Clears, Command, Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous,
-    Refusal, Request, Response, Row, Span, Table, ValueId, View, Visible, lease, revision,
+    Command, Context, Cost, Effect, EncodedResponse, Keys, Meta, Meter, Previous, RangeTombstone,
+    RangeTombstones, Refusal, Request, Response, Row, Span, Table, ValueId, View, Visible, lease,
+    revision,
 };
 
-/// Every node keeps the bounds of each clear in memory, and each round of its sweep writes them again.
-const CLEAR_BYTES_MAX: usize = 64 << 10;
+/// Every node keeps the bounds of each range tombstone in memory, and each round of its sweep writes them again.
+const RANGE_TOMBSTONE_BYTES_MAX: usize = 64 << 10;
 
 /// Answers a validated, read-only request. The header's revision names the state shown.
 pub fn read(view: &impl View, request: &Request) -> Result<Response, Refusal> {
@@ -96,8 +97,13 @@ pub(crate) fn evaluate_surveyed<'r>(
         at,
         arena: request.arena,
         effects: OwnEffects::new(request.arena),
-        hiding: survey
-            .map(|survey| Box::new(Hiding { survey, followed: 0, clears: keys.clears().clone() })),
+        hiding: survey.map(|survey| {
+            Box::new(Hiding {
+                survey,
+                followed: 0,
+                range_tombstones: keys.range_tombstones().clone(),
+            })
+        }),
         budget: ByteBudget::new(RESPONSE_BYTES_MAX),
     };
     let answer = match &request.body {
@@ -142,8 +148,8 @@ struct Hiding {
     /// It has followed the first `followed` effects.
     survey: Survey,
     followed: usize,
-    /// The open clears, with those of the operations so far.
-    clears: Clears,
+    /// The open range tombstones, with those of the operations so far.
+    range_tombstones: RangeTombstones,
 }
 
 impl<'r, K: Keys> Evaluation<'_, 'r, K> {
@@ -161,8 +167,12 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
     fn now(&mut self, span: Span<'_>) -> (Now<'_, 'r, K>, &mut ByteBudget) {
         self.effects.index_for(span);
         let keys = Layered { above: &self.effects, below: self.before.keys };
-        let clears = self.hiding.as_ref().map_or(self.before.clears(), |it| &it.clears);
-        (Visible { keys: Metered { keys, meter: self.before.meter }, clears }, &mut self.budget)
+        let range_tombstones =
+            self.hiding.as_ref().map_or(self.before.range_tombstones(), |it| &it.range_tombstones);
+        (
+            Visible { keys: Metered { keys, meter: self.before.meter }, range_tombstones },
+            &mut self.budget,
+        )
     }
 
     fn range(&mut self, request: &Range<&[u8]>, count: Count) -> Result<RangeResponse, Refusal> {
@@ -198,8 +208,9 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
         let key = request.key;
         let copy = copy_to(self.arena);
         let (keys, budget) = self.now(Span::Key(key));
-        let describe =
-            |row: Row<'_>| (row.meta, Previous::of(row, row.hidden_at(keys.clears), copy));
+        let describe = |row: Row<'_>| {
+            (row.meta, Previous::of(row, row.hidden_at(keys.range_tombstones), copy))
+        };
         let (replaced, previous) = find(&keys.keys, key, describe)?.unzip();
         // A hidden row is replaced like any other, but its key begins anew.
         let old = replaced.filter(|_| !previous.as_ref().is_some_and(Previous::was_hidden));
@@ -272,13 +283,13 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
         Ok(DeleteRangeResponse { header: Some(self.header()), deleted, prev_kvs })
     }
 
-    /// Deletes a range by a [`Clear`], and returns the number of its keys.
+    /// Deletes a range by a [`RangeTombstone`], and returns the number of its keys.
     fn hide(&mut self, request: &Delete<'_>) -> Result<i64, Refusal> {
         let (span, copy) = (request.span(), copy_to(self.arena));
         let hiding = self.hiding.as_mut().expect("the range was surveyed");
         self.effects.list[hiding.followed..].iter().for_each(|effect| hiding.survey.follow(effect));
         let deleted = hiding.survey.delete(span);
-        // A clear hides only the rows of earlier entries.
+        // A range tombstone hides only the rows of earlier entries.
         let (mut older, mut listed) = (deleted, Vec::new());
         for (key, latest) in self.effects.within(Table::Keys, span, self.before.meter)? {
             if let Some((meta, value)) = latest.0 {
@@ -288,31 +299,35 @@ impl<'r, K: Keys> Evaluation<'_, 'r, K> {
         }
         hiding.followed = self.effects.list.len() + usize::from(older > 0) + listed.len();
         if older > 0 {
-            self.begin_clear(request)?;
+            self.begin_range_tombstone(request)?;
         }
         self.effects.list.extend(listed);
         Ok(deleted)
     }
 
-    fn begin_clear(&mut self, request: &Delete<'_>) -> Result<(), Refusal> {
+    fn begin_range_tombstone(&mut self, request: &Delete<'_>) -> Result<(), Refusal> {
         let index = self.next_index();
         let hiding = self.hiding.as_mut().expect("the range was surveyed");
         let [key, range_end] = [request.key, request.range_end].map(Bytes::copy_from_slice);
-        let value = Clear { key, range_end, ..Clear::default() }.encode_to_vec();
-        if value.len() > CLEAR_BYTES_MAX {
+        let value = RangeTombstone { key, range_end, ..RangeTombstone::default() }.encode_to_vec();
+        if value.len() > RANGE_TOMBSTONE_BYTES_MAX {
             return Err(Refusal::WriteTooLarge);
         }
-        if hiding.clears.is_full() {
-            let is_alone = self.before.clears().is_empty();
-            return Err(if is_alone { Refusal::WriteTooLarge } else { Refusal::TooManyClears });
+        if hiding.range_tombstones.is_full() {
+            let is_alone = self.before.range_tombstones().is_empty();
+            return Err(if is_alone {
+                Refusal::WriteTooLarge
+            } else {
+                Refusal::TooManyRangeTombstones
+            });
         }
         // Two drafts may be made after the same entry, but then only one is adopted unless their spans are apart.
         let id = ValueId { index, ordinal: self.effects.list.len() as u32 };
         let name = [NAME_PREFIX, &self.at.0.to_be_bytes(), &id.ordinal.to_be_bytes(), request.key]
             .concat();
-        hiding.clears.write(index, &name, Some(&value)).expect("it was just encoded");
+        hiding.range_tombstones.write(index, &name, Some(&value)).expect("it was just encoded");
         let copy = copy_to(self.arena);
-        self.effects.list.push(Effect::set(Table::Clears, copy(&name), copy(&value), id));
+        self.effects.list.push(Effect::set(Table::RangeTombstones, copy(&name), copy(&value), id));
         Ok(())
     }
 

@@ -14,7 +14,7 @@
 //!    changed rows are among the node's [`RecentRows`] at once, and reach the store later.
 //!
 //! All work is charged to a [`Meter`]. A write that costs more than the sequencer has time for is
-//! evaluated on another thread instead, as a [`Draft`]. One that deletes many keys only hides them, with a [`Clear`].
+//! evaluated on another thread instead, as a [`Draft`]. One that deletes many keys only hides them, with a [`RangeTombstone`].
 //!
 //! A request that cannot write needs only [`read`] and a view, and any node can evaluate it. The
 //! revision of a write is its log index, and earlier ones are read from the view's [`History`].
@@ -78,10 +78,10 @@ pub use request::response::{EncodedResponse, Response, ResponseRef};
 pub use request::source::Source;
 pub use rows::attachments::has_unswept_key;
 pub use rows::budget::RESPONSE_BYTES_MAX;
-pub use rows::clears::{Clear, Clears};
 pub use rows::effect::{Effect, Previous, remove_key};
 pub use rows::keys::{Keys, Meta, Row, ValueId, Visitor, is_long, revision, scan_while};
 pub use rows::meter::{Cancellation, Cost, Meter};
+pub use rows::range_tombstones::{RangeTombstone, RangeTombstones};
 pub use rows::span::Span;
 pub use rows::table::{Table, attachment_key};
 pub use rows::visible::Visible;

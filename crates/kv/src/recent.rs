@@ -21,7 +21,7 @@ use crate::state::changed_rows::{Change, ChangedRows, bytes_for, try_changes_in}
 use crate::state::layer::{Changes, Latest, Layer, Layered, Shown};
 use crate::state::unstored::{Runs, Unstored};
 use crate::{
-    Clears, Cost, History, Keys, Meta, Meter, Refusal, Request, Span, Table, View, Visitor,
+    Cost, History, Keys, Meta, Meter, RangeTombstones, Refusal, Request, Span, Table, View, Visitor,
 };
 
 /// An entry that changes more keys than this is left to the store: there is no time for it here.
@@ -131,7 +131,8 @@ impl RecentRows {
             let is_whole = kind::is_known(entry.kind)
                 && try_changes_in(effects).all(|change| {
                     changes.extend(change);
-                    change.is_some_and(|it| may_be_recent(it) && !begins_clear(it, effects))
+                    change
+                        .is_some_and(|it| may_be_recent(it) && !begins_range_tombstone(it, effects))
                         && changes.len() <= ENTRY_KEYS_MAX
                 });
             if !is_whole || rows.bytes() + bytes_for(effects.len(), changes.len()) > *bytes_max {
@@ -229,13 +230,13 @@ fn may_be_recent(change: Change) -> bool {
     change.table != Table::Auth
 }
 
-/// An entry that begins a clear is left to the store, which alone knows the clears.
+/// An entry that begins a range tombstone is left to the store, which alone knows the range tombstones.
 ///
 /// Entry 10 deletes a voyage. A read that laid it over a store at 9 would show the bookings at revision 10.
-fn begins_clear(change: Change, payload: &[u8]) -> bool {
-    mutant!(ShowRowsPastClear => return false);
-    change.table == Table::Clears
-        && change.place.effect_in(Index(0), payload).begun_clear().is_some()
+fn begins_range_tombstone(change: Change, payload: &[u8]) -> bool {
+    mutant!(ShowRowsPastRangeTombstone => return false);
+    change.table == Table::RangeTombstones
+        && change.place.effect_in(Index(0), payload).begun_range_tombstone().is_some()
 }
 
 /// The recent rows of one request's keys. It can go to another thread.
@@ -353,8 +354,8 @@ impl<K: Keys> Keys for Patched<'_, K> {
         self.keys.count_charging(span, meter)
     }
 
-    fn clears(&self) -> &Clears {
-        self.keys.clears()
+    fn range_tombstones(&self) -> &RangeTombstones {
+        self.keys.range_tombstones()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
@@ -393,8 +394,8 @@ impl Keys for NoKeys {
         unreachable!("a complete patch has a row for each key")
     }
 
-    fn clears(&self) -> &Clears {
-        Clears::NONE
+    fn range_tombstones(&self) -> &RangeTombstones {
+        RangeTombstones::NONE
     }
 
     fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {

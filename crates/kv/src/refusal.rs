@@ -121,7 +121,7 @@ pub enum Refusal {
     #[error("tidemark: a name may have at most {NAME_BYTES_MAX} bytes; not applied")]
     NameTooLong,
     #[error("tidemark: too many large deletes are still being swept; not applied. Try again later")]
-    TooManyClears,
+    TooManyRangeTombstones,
     #[error(
         "tidemark: the members store different rows for a key that this request reads; not applied. \
          An operator must decide which are right: see `tidemark status`"
@@ -203,7 +203,7 @@ impl Refusal {
         Self::PermissionNotGranted,
         Self::InvalidManagement,
         Self::NameTooLong,
-        Self::TooManyClears,
+        Self::TooManyRangeTombstones,
         Self::RowsDiffer,
         Self::RowsMissing,
         Self::PolicyFull,
@@ -244,9 +244,10 @@ impl Refusal {
             | Self::NothingToAdd
             | Self::WriteTooLarge => INVALID_ARGUMENT,
             Self::LeaseNotFound => NOT_FOUND,
-            Self::RangeTooLarge | Self::NoSpace | Self::TooCostly | Self::TooManyClears => {
-                RESOURCE_EXHAUSTED
-            }
+            Self::RangeTooLarge
+            | Self::NoSpace
+            | Self::TooCostly
+            | Self::TooManyRangeTombstones => RESOURCE_EXHAUSTED,
             Self::PastRevision
             | Self::BelowFloor
             | Self::FutureRevision

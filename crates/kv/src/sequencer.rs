@@ -67,8 +67,8 @@ const OVERLAID_KEYS_MAX: usize = if cfg!(test) { 3 } else { 512 };
 /// What an entry costs besides its changes, in rows.
 const ROWS_PER_ENTRY: usize = 2;
 
-/// Each row is tried against every open clear. So many tries cost as much as the row itself.
-const CLEARS_PER_ROW: usize = 32;
+/// Each row is tried against every open range tombstone. So many tries cost as much as the row itself.
+const RANGE_TOMBSTONES_PER_ROW: usize = 32;
 
 /// The right to have one draft adopted. Hand it back to [`Sequencer::adopt`] or
 /// [`Sequencer::abandon_draft`].
@@ -166,7 +166,7 @@ pub struct Sequencer {
     context: Context,
     applied: Index,
     last_write: Index,
-    last_clear: Index,
+    last_range_tombstone: Index,
     overlay: Overlay,
     policy: SequencedPolicy,
     /// How many tickets are outstanding for each applied index, oldest first.
@@ -197,7 +197,7 @@ impl Sequencer {
             context: Context::default(),
             applied,
             last_write: applied,
-            last_clear: Index(0),
+            last_range_tombstone: Index(0),
             overlay: Overlay::new(),
             policy: SequencedPolicy::default(),
             tickets: VecDeque::new(),
@@ -230,7 +230,8 @@ impl Sequencer {
     fn metered<T>(&self, rows: &Rows, work: impl FnOnce(&Meter<'_>) -> T) -> T {
         let meter = Meter::new(Cost::SEQUENCER_MAX);
         let outcome = work(&meter);
-        let (used, weight) = (meter.used(), 1 + rows.clears().iter().count() / CLEARS_PER_ROW);
+        let (used, weight) =
+            (meter.used(), 1 + rows.range_tombstones().iter().count() / RANGE_TOMBSTONES_PER_ROW);
         self.spend(Cost { rows: used.rows * weight, ..used });
         outcome
     }
@@ -538,8 +539,8 @@ impl Sequencer {
     }
 
     /// The last entry of this term that hides rows, or zero.
-    pub fn last_clear(&self) -> Index {
-        self.last_clear
+    pub fn last_range_tombstone(&self) -> Index {
+        self.last_range_tombstone
     }
 
     /// How many bulk entries have yet to be applied.
@@ -588,7 +589,8 @@ impl Sequencer {
             conflicts.record_bulk(index, &keys);
         }
         self.spend(Cost { rows: keys.listed.len(), bytes: payload.len() });
-        self.last_clear = if keys.hides_rows() { index } else { self.last_clear };
+        self.last_range_tombstone =
+            if keys.hides_rows() { index } else { self.last_range_tombstone };
         self.bulk.push_back((index, keys));
         self.last_write = index;
         Outcome::Write { effects: payload, response }

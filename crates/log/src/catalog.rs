@@ -46,6 +46,8 @@ pub(crate) struct OpenSegment {
     pub file: Arc<SegmentFile>,
     /// How much of the file had been written before it was taken into use.
     pub prepared: u64,
+    /// Whether the file has its full length, and the space for it.
+    pub is_reserved: bool,
 }
 
 /// A segment and, if it is open, where in it to read.
@@ -163,5 +165,9 @@ impl Catalog {
         stats.log_bytes = sealed_bytes + open_bytes;
         stats.disk_bytes = sealed_bytes + unsealed * file_len + self.free_bytes;
         stats.recycled_bytes = self.free_bytes;
+        let tail = self.open.back().filter(|tail| tail.is_reserved);
+        let spares = self.spares.iter().filter(|spare| spare.is_reserved()).count() as u64;
+        stats.reserved_bytes = tail.map_or(0, |tail| file_len.saturating_sub(tail.segment.end))
+            + spares * (file_len - crate::format::head::LEN);
     }
 }

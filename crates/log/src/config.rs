@@ -80,7 +80,8 @@ pub struct Config {
     pub prepare_bytes_per_second: u64,
     /// How many truncated segments wait to be used again. The rest are deleted. Default: 8.
     pub recycled_segments_max: usize,
-    /// How many sealed segments are left in the page cache for readers. Default: 2.
+    /// How many sealed segments are left in the page cache for readers. One that the host has
+    /// [linked](crate::Reader::link_segment) is never evicted by the log. Default: 2.
     pub cached_segments_max: usize,
     /// How long a write waits for room on a full disk before the log stops with [`Error::Full`].
     /// Prefix truncations that were submitted before it take effect meanwhile. Default: 10 s.
@@ -145,7 +146,7 @@ impl Config {
     }
 
     /// The length of a whole segment file.
-    pub(crate) fn file_len(&self) -> u64 {
+    pub fn file_len(&self) -> u64 {
         crate::format::head::LEN + self.segment_size.next_multiple_of(BLOCK)
     }
 

@@ -115,6 +115,20 @@ impl Handle {
         self.shared.set_short_of_space(short);
     }
 
+    /// Ends each segment whose space is not reserved once it has about `bytes`, and at least 128 KiB.
+    ///
+    /// A prefix truncation frees only whole segments, and never the last. So a log that has less than a segment of free
+    /// space can go on only with smaller ones. Give it a part of the free space.
+    pub fn limit_segment_growth(&self, bytes: u64) {
+        self.shared.engine.shortage.limit_growth(bytes);
+    }
+
+    /// Applies [that limit](Self::limit_segment_growth) to reserved segments too, or stops doing so. A larger one then ends
+    /// at the next append, and gives back its unused space.
+    pub fn limit_reserved_segments(&self, limits: bool) {
+        self.shared.engine.shortage.limit_reserved_segments(limits);
+    }
+
     // Off by default, because it can keep a core busy. It took 0.2 ms off the server's median write on
     // tmpfs. Turn it on while appends come often, if the disk is quick and a core is free. See
     // journal/decisions/137-no-thread-of-a-write-sleeps.md.

@@ -32,6 +32,8 @@ pub struct Stats {
     pub disk_bytes: u64,
     /// The part of that in recycled segments, which the log deletes when space is short.
     pub recycled_bytes: u64,
+    /// The space that the log has reserved for its next entries. They need no free space.
+    pub reserved_bytes: u64,
     /// How many segments hold entries.
     pub segments: u64,
     /// How long each sync of entries took, in microseconds. A stepped log has no clock, and
@@ -51,4 +53,6 @@ pub struct Stats {
     pub unprepared_segments: u64,
     /// Times that an append had to wait until a segment was listed.
     pub segment_waits: u64,
+    /// Times that the writer was refused for lack of space.
+    pub refused_writes: u64,
 }

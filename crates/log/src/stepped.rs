@@ -134,6 +134,11 @@ impl SteppedLog {
         self.allocator_is_idle = false;
     }
 
+    /// See [`Handle::limit_segment_growth`](crate::Handle::limit_segment_growth).
+    pub fn limit_segment_growth(&mut self, bytes: u64) {
+        self.engine.shortage.limit_growth(bytes);
+    }
+
     /// See [`Handle::stats`](crate::Handle::stats).
     pub fn stats(&self) -> Stats {
         self.engine.stats()

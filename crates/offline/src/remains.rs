@@ -246,9 +246,10 @@ impl Remains {
                 Ok(entries) => {
                     on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
                     for effect in entries.iter().flat_map(Effects::of).flatten() {
-                        if let Some(clear) = effect.begun_clear() {
-                            lost_keys
-                                .retain(|key| !clear.emptied().is_some_and(|it| it.contains(key)));
+                        if let Some(range_tombstone) = effect.begun_range_tombstone() {
+                            lost_keys.retain(|key| {
+                                !range_tombstone.emptied().is_some_and(|it| it.contains(key))
+                            });
                         }
                         if effect.table == Table::Auth {
                             let value = effect.content.as_ref().map(|(_, value)| &value[..]);
@@ -544,10 +545,23 @@ pub(super) fn unknown_membership() -> Membership {
     Membership { cluster, seeded, ..Membership::default() }
 }
 
-/// The log that was set aside last in `log_dir`, if there is one.
-pub(super) fn last_aside(log_dir: &Path) -> Option<PathBuf> {
-    let number = highest_aside(log_dir).ok().filter(|number| *number > 0)?;
-    Some(aside(log_dir, number))
+/// The log that was set aside last in `log_dir`, and the logs that it had emptied, if it has lost its identity.
+///
+/// An empty log does not count. A recovery that reads such an aside first sets the node's new, empty log aside
+/// too. If it were then killed, that copy would hide the entries from the next run.
+pub(super) fn nameless_aside(
+    log_dir: &Path,
+) -> Result<Option<(Inspection, Vec<Inspection>)>, tidemark_log::Error> {
+    let asides = (1..=highest_aside(log_dir).unwrap_or(0)).map(|number| aside(log_dir, number));
+    for aside in asides.rev().filter(|it| it.is_dir()) {
+        let log = Log::inspect(Arc::new(RealDisk), &aside)?;
+        let is_nameless = log.meta.is_none();
+        let emptied = if is_nameless { emptied_in(&aside).unwrap_or_default() } else { Vec::new() };
+        if log.terms.base() != log.terms.last() || !emptied.is_empty() {
+            return Ok(is_nameless.then_some((log, emptied)));
+        }
+    }
+    Ok(None)
 }
 
 fn aside(log_dir: &Path, number: u32) -> PathBuf {

@@ -25,8 +25,8 @@ use tidemark_server::seed::{LogFiles, MARKER, clock, fill_state, identity_in, re
 use tidemark_server::{DirectoryLock, NodeError};
 use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
 
-use super::open_as_seed;
 use super::remains::unknown_membership;
+use super::stopped::open_as_seed;
 
 /// Restores `backup`, or carries on with a restore that was interrupted. `on_bytes` is told of each
 /// piece that is copied or was there already. Returns what the new cluster will refuse.

@@ -87,6 +87,11 @@ impl Scheduler {
         self.shares().paces.set_urgency(class, urgency);
     }
 
+    /// Raises a class's floor to this rate until the next call, for work that has a deadline. The cap still applies.
+    pub fn set_least_rate(&self, class: Class, bytes_per_sec: f64) {
+        self.shares().paces.set_least_rate(class, bytes_per_sec);
+    }
+
     /// Tells the scheduler how the log is doing. Call it several times in each 100 ms.
     pub fn observe(&self, log: Observation) {
         self.shares().observe(log);

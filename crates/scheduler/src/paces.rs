@@ -69,6 +69,7 @@ pub struct Observation {
 pub(crate) struct Paces {
     rates: [f64; CLASSES],
     urgencies: [f32; CLASSES],
+    least_rates: [f64; CLASSES],
     rates_at_lull: [f64; CLASSES],
     commits: Baseline,
     syncs: Baseline,
@@ -93,6 +94,7 @@ impl Paces {
         Self {
             rates: Class::ALL.map(|class| class.terms().resting),
             urgencies: [0.0; CLASSES],
+            least_rates: [0.0; CLASSES],
             rates_at_lull: [0.0; CLASSES],
             commits: Baseline::default(),
             syncs: Baseline::default(),
@@ -106,6 +108,10 @@ impl Paces {
 
     pub fn set_urgency(&mut self, class: Class, urgency: f32) {
         self.urgencies[class as usize] = urgency;
+    }
+
+    pub fn set_least_rate(&mut self, class: Class, bytes_per_sec: f64) {
+        self.least_rates[class as usize] = bytes_per_sec;
     }
 
     pub fn is_exempt(&self, class: Class) -> bool {
@@ -134,6 +140,7 @@ impl Paces {
     fn floor(&self, class: Class) -> f64 {
         let urgency = self.urgencies[class as usize].into();
         let floor = class.terms().floor * class.urgent_floor().powf(urgency);
+        let floor = floor.max(self.least_rates[class as usize]);
         let catch_up = CATCH_UP_FLOOR * self.log_bytes_per_sec;
         match class {
             Class::OldLog | Class::Recheck | Class::Proof => floor.max(catch_up),
@@ -429,6 +436,16 @@ mod tests {
         assert!(!run.is_at_floor(Class::Collection) && !run.is_unlimited(Class::Collection));
         run.paces.set_urgency(Class::Collection, 1.0);
         assert!(run.is_unlimited(Class::Collection));
+    }
+
+    #[test]
+    fn a_class_gets_its_least_rate_out_of_turn_and_on_a_slow_disk() {
+        let mut run = Run::on_disk_of(125.0);
+        run.log.has_turn = false;
+        run.paces.set_least_rate(Class::Scrub, 40.0 * MB);
+        assert_eq!(run.greedy(&[Class::Scrub], 5).0[Class::Scrub as usize].round() as u32, 40);
+        run.paces.set_least_rate(Class::Scrub, 0.0);
+        assert!(run.is_at_floor(Class::Scrub));
     }
 
     #[test]

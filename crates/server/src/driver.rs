@@ -213,7 +213,7 @@ impl Driver {
         }
         self.readers.submit(now);
         self.links.flush(self.polling.is_on() && !self.stop.is_due);
-        self.polling.wake_at(self.links.riders_due());
+        self.polling.wake_at(self.links.piggybacked_due());
         let answers = self.core.drain_answers().inspect(|(caller, answer)| {
             if let Some(trace) = &mut self.write_trace {
                 trace.note_answer(caller.write_began_at(), answer);
@@ -254,22 +254,24 @@ impl Driver {
                 transfer.leaders_state.is_some_and(|it| disk.lacks_room_for_log(it));
         }
         let lacks_room_for_log = self.lacks_room_for_log;
-        let state_frees_room =
-            self.space.make_room_for(transfer.missed_bytes.and(transfer.leaders_state));
+        let replica = self.core.replica();
+        let needs_state = !replica.has_complete_state() && replica.refuses_puts();
+        let state_frees_room = self
+            .space
+            .make_room_for(transfer.missed_bytes.and(transfer.leaders_state), needs_state);
         self.core.handle(Input::Health(Health {
             space: disk.space,
             lacks_room_for_log,
             state_frees_room,
-            backlog_ration: disk.backlog_ration(),
             stall,
         }));
     }
 
     fn tick(&mut self, now: Instant) {
         let follows = self.core.replica().leader().is_some() && !self.core.replica().is_leader();
-        let stall = self
-            .space
-            .is_exhausted()
+        let overdue_bytes = self.core.replica().overdue_append_bytes();
+        self.space.note_overdue_append(overdue_bytes);
+        let stall = (self.space.is_exhausted() || overdue_bytes.is_some())
             .then_some(Stall::Exhausted)
             .or(self.watchdog.tick_as(follows));
         self.report_health(stall);
@@ -372,7 +374,8 @@ impl Driver {
                 self.stop.stepped_down = Some(done);
                 self.core.handle(Input::StepDown);
             }
-            Event::Space(SpaceEvent::Changed) => {
+            Event::Space(SpaceEvent::Measured) => {
+                self.core.handle(Input::LogRoom(self.space.latest().log_room_bytes));
                 let stall = self.core.replica().stall();
                 self.report_health(stall);
             }
@@ -474,6 +477,7 @@ impl Driver {
             Report::Applied(progress, policy) => {
                 self.stage_timer.applied(progress.position.index, now);
                 self.applied.send_replace(progress.position.index.0);
+                self.roster.note_policy(&policy);
                 Input::Applied(progress, policy)
             }
             // The replica has known of it since it committed.

@@ -88,7 +88,7 @@ impl Node {
 
         let (applied, applied_watch) = watch::channel(replica.applied().0);
         let (watch_limit, watched_limit) = watch::channel(replica.watch_limit());
-        let roster = RosterPublisher::new(replica);
+        let roster = RosterPublisher::new(replica, &store.policy());
         let handshake = Handshake::new(config, replica.identity(), tls.clone(), roster.subscribe());
         let archive_sources = ArchiveSources {
             status: status.clone(),

@@ -60,15 +60,18 @@ pub(crate) fn open(
     }
     core.set_leader_priority(config.leader_priority);
     core.expire_leases(config.tick());
-    core.add_chore(Sweeping::new(config.tick()));
+    core.add_background_task(Sweeping::new(config.tick()));
     if let Some(retention) = config.auto_compaction_retention {
-        core.add_chore(
-            AutoCompaction::new(retention.div_duration_f64(config.tick()).ceil() as u64),
-        );
+        core.add_background_task(AutoCompaction::new(
+            retention.div_duration_f64(config.tick()).ceil() as u64,
+        ));
     }
     if config.archive.is_some() {
         let interval_ticks = TIME_MARK_INTERVAL.div_duration_f64(config.tick()) as u64;
-        core.add_chore(TimeMarks::new(interval_ticks.max(1), tidemark_archive::unix_millis));
+        core.add_background_task(TimeMarks::new(
+            interval_ticks.max(1),
+            tidemark_archive::unix_millis,
+        ));
     }
     let store = directory.store.expect("the core has examined the state");
     Ok(Opened { core, log, store: Arc::new(store), corruptions: directory.corruptions })

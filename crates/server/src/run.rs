@@ -22,16 +22,16 @@ const START_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Runs a node until SIGTERM or SIGINT. SIGHUP makes it read its certificates again.
 ///
 /// The calling thread becomes the *background runtime*, which handles signals, state transfers and
-/// other work that is never urgent. It also runs the process's own `chores`.
+/// other work that is never urgent. It also runs the process's own `background_tasks`.
 pub fn run(
     config: &Config,
     probes: Probes,
-    chores: impl Future<Output = ()> + Send + 'static,
+    background_tasks: impl Future<Output = ()> + Send + 'static,
 ) -> Result<Exit, NodeError> {
     let background =
         Builder::new_current_thread().enable_all().thread_name("background").build()?;
     let _entered = background.enter();
-    background.spawn(chores);
+    background.spawn(background_tasks);
     let mut stop_signals = StopSignals::install()?;
     let hangup = signal(SignalKind::hangup())?;
 

@@ -133,6 +133,7 @@ impl Config {
             file_bytes_max,
             grown_cache_bytes_max: (self.grown_resident_bytes_max / 4 * 3)
                 .saturating_sub(BUSY_NODE_BYTES),
+            page_cache_bytes: self.page_cache_bytes,
             history: self.history_retention,
             ..config
         }

@@ -54,8 +54,8 @@ impl Keys for OneRow<'_> {
         if row.meta.version == 0 { Ok(()) } else { visit(row) }
     }
 
-    fn clears(&self) -> &tidemark_kv::Clears {
-        tidemark_kv::Clears::NONE
+    fn range_tombstones(&self) -> &tidemark_kv::RangeTombstones {
+        tidemark_kv::RangeTombstones::NONE
     }
 
     fn value(&self, _: &[u8], _: Meta) -> result::Result<Bytes, Refusal> {

@@ -63,6 +63,8 @@ pub struct StoreConfig {
     pub collection_debt_bytes_max: u64,
     /// The newest blob files stay in the page cache up to this total size. Older ones are evicted.
     pub cached_value_bytes: u64,
+    /// They all stay while they are read much, and take no more than this.
+    pub page_cache_bytes: u64,
     /// No blob file is written much beyond this size, so that a rewrite fits into the disk's reserve.
     pub file_bytes_max: u64,
     /// For how long a past revision can be read. Zero keeps no history, which suits every tool.
@@ -119,6 +121,7 @@ impl StoreConfig {
             live_bytes_per_garbage_byte: 3,
             collection_debt_bytes_max: (2 * memory_bytes as u64).min(2 * GIB),
             cached_value_bytes: memory_bytes as u64 / 8,
+            page_cache_bytes: 0,
             file_bytes_max: u64::MAX,
             history: Duration::ZERO,
             scheduler: Scheduler::default(),

@@ -8,7 +8,7 @@ use crate::config::StoreConfig;
 use crate::error::StoreError;
 use crate::parallel::{THREADS_MAX, fold_on_threads};
 
-/// A thread holds up to 4 MiB of rows, 2 MiB of sums and a file's slots.
+/// A thread holds up to 4 MiB of rows, 3 MiB of sums and a file's slots.
 const MEMORY_BYTES_PER_THREAD: usize = 64 << 20;
 /// So many read faster than the default `--background-rate` allows.
 const WIDE_THREADS_MAX: usize = 16;
@@ -82,7 +82,27 @@ impl<'a> Pass<'a> {
         start: impl Fn() -> T + Sync,
         work: impl Fn(&mut T, J) -> Result<(), StoreError> + Sync,
     ) -> Result<Vec<T>, StoreError> {
-        fold_on_threads(self.threads.min(jobs.len()), jobs, start, |own, (bytes, job)| {
+        self.run_on(self.threads, jobs, start, work)
+    }
+
+    /// The same while the rows are being read too. Those take longer, so this has half as many threads.
+    pub fn run_beside<J, T: Send>(
+        &self,
+        jobs: impl ExactSizeIterator<Item = (u64, J)> + Send,
+        start: impl Fn() -> T + Sync,
+        work: impl Fn(&mut T, J) -> Result<(), StoreError> + Sync,
+    ) -> Result<Vec<T>, StoreError> {
+        self.run_on(self.threads / 2, jobs, start, work)
+    }
+
+    fn run_on<J, T: Send>(
+        &self,
+        threads: usize,
+        jobs: impl ExactSizeIterator<Item = (u64, J)> + Send,
+        start: impl Fn() -> T + Sync,
+        work: impl Fn(&mut T, J) -> Result<(), StoreError> + Sync,
+    ) -> Result<Vec<T>, StoreError> {
+        fold_on_threads(threads.min(jobs.len()), jobs, start, |own, (bytes, job)| {
             if let Some(scheduler) = self.scheduler {
                 scheduler.take(Class::Backup, bytes as usize);
             }

@@ -3,6 +3,7 @@
 //! Every write stores a value that no other write stores, and that carries the id of its operation.
 //! So an answer says exactly which write it shows.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -36,6 +37,15 @@ impl Clock {
 
 /// A key, as a number. The keys on the wire sort as these numbers do.
 pub type Key = u32;
+
+/// The first of the slots, each of which a few buyers claim at once. A slot is written only once,
+/// so a lost write stays visible.
+pub const SLOTS_START: Key = 2048;
+
+/// The counter to which a claim of this key adds one, in a load that uses `Add`. Every other slot has one of four.
+pub fn counter_of(key: Key) -> Option<Key> {
+    (key >= SLOTS_START && key.is_multiple_of(2)).then_some(key / 2 % 4)
+}
 
 /// What a client asked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -192,6 +202,8 @@ pub struct History {
     pub blackouts: Vec<Blackout>,
     /// The revisions that the watch went through. Between two spans it was told "compacted".
     pub watched: Vec<Range<i64>>,
+    /// The sum that each acknowledged `Add` was told, by the id of its operation.
+    pub sums: HashMap<u32, i64>,
 }
 
 impl fmt::Display for Time {

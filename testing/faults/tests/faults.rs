@@ -52,6 +52,15 @@ fn a_relaxed_cluster_keeps_every_promise_in_every_scenario() {
     play_every_scenario("relaxed");
 }
 
+#[test]
+fn the_stream_and_add_keep_every_promise_in_both_modes() {
+    if can_mount("the stream and Add through power cuts") {
+        let scenarios = "leader-loss,pause,no-majority,all-lose-power,rolling-restart,changed-disk";
+        let arguments = format!("run --runs 2 --rate 1000 --api extended --scenario {scenarios}");
+        assert_passes(&mut runner(&out_dir("extended"), &arguments));
+    }
+}
+
 /// The other runs replace too little for much to be collected.
 #[test]
 fn every_promise_is_kept_while_segments_are_shared_collected_and_used_again() {
@@ -156,9 +165,9 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
 /// A small form of `make drill`.
 #[test]
 fn a_prefix_comes_back_and_the_region_moves_moves_back_and_is_lost() {
-    for mode in ["strict", "relaxed"] {
-        let arguments = format!("drill --nodes 3 --rate 500 --seconds 1 --tier {mode}");
-        let said = assert_passes(&mut runner(&out_dir(&format!("drill-{mode}")), &arguments));
+    for (mode, api) in [("strict", "etcd"), ("relaxed", "etcd"), ("strict", "extended")] {
+        let arguments = format!("drill --nodes 3 --rate 500 --seconds 1 --tier {mode} --api {api}");
+        let said = assert_passes(&mut runner(&out_dir(&format!("drill-{mode}-{api}")), &arguments));
         assert_eq!(said.matches("have fetched 0 bytes of state").count().min(2), 2, "{said}");
     }
 }

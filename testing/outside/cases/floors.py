@@ -76,10 +76,12 @@ def floor_counts_the_memtable(rig):
     return words
 
 
-@case("hidden-quota-keeps-the-ballast")
-def quota_keeps_ballast(rig):
-    """A cluster of one has a quota of 200 MiB, while `df` shows 64 GiB free (disarmed: the truth). Puts fill it. A delete of all rows
-    must then go through, and puts after it (C17). `strace` only changes what `statfs` answers."""
+@case("hidden-quota-keeps-the-ballast", seconds=0)
+@case("hidden-quota-refuses-puts", seconds=20)
+def quota_keeps_ballast(rig, seconds):
+    """A cluster of one has a quota of 200 MiB, while `df` shows 64 GiB free (disarmed: the truth). Puts fill it. If they go on for some
+    seconds, it must raise the alarm, after one restart at most. A delete of all rows must then go through, and puts after it (C17).
+    `strace` only changes what `statfs` answers."""
     nodes = [n] = rig.nodes(1, history_retention="0s")
     n.resize(200)
     if rig.armed:
@@ -90,11 +92,58 @@ def quota_keeps_ballast(rig):
     t0 = now()
     def words():
         return f"{count} rows, {room(n)} KiB of quota and ballast, {starts(n)} starts, {now() - t0:.0f} s: {n.http('/readyz')[1]}"
+    while now() < t0 + seconds:
+        count += bool(n.etcd.put(*row(count), 2))
+    require(not seconds or starts(n) <= 2 and json.loads(n.http("/status")[1])["nospace_alarm"], lambda: f"no alarm in time: {words()}")
     require(until(lambda: n.etcd.delete("row/", 2), 45), lambda: f"no delete: {words()}")
     require(until(lambda: n.etcd.put("a", "b", 2), 30), lambda: f"no put: {words()}")
     until(lambda: n.used() < 100, 20)
     still_shows(nodes, sold)
     return words()
+
+
+@case("killed-trial-keeps-no-room")
+def killed_trial(rig):
+    """The log of a cluster of one is refused a write on a disk with much room, so the node looks for a quota. It is killed meanwhile
+    (disarmed: it is not). The room that it took for that must be free again."""
+    nodes = [n] = rig.nodes(1, segment_size=None)
+    n.shimmed = True
+    sold = sell(rig.boot(nodes)[0])
+    time.sleep(2)
+    before = n.used()
+    n.fault(f"room:{n.dir}/log")
+    background(n.etcd.put, "a", "b")
+    premise(until(lambda: n.used() > before + 200, 5, 0.001), "no trial was seen")
+    if rig.armed:
+        n.stop()
+    n.fault_link.unlink()
+    still_shows(start(nodes * rig.armed) or nodes, sold)
+    require(until(lambda: n.used() < before + 100, 10), lambda: f"it uses {n.used()} MiB, and used {before}")
+    return f"it uses {n.used()} MiB"
+
+
+@case("delete-frees-a-disk-with-unsealed-values")
+def unsealed_values(rig):
+    """A cluster of one has 40 MB of values in its last segment, which a snapshot would have to copy, and 250 MB before those. Another
+    program takes all free space (disarmed: it does not). A delete of all rows must make room for puts (C17)."""
+    nodes = [n] = rig.nodes(1, segment_size=None, log_retain=None, disk_reserve="24MiB", history_retention="0s")
+    sold = sell(rig.boot(nodes)[0])
+    fill(n, 250)
+    numbers = itertools.count(250 * ROWS_PER_MB)
+    def holds_enough():
+        insist(n.etcd.put, *row(next(numbers)))
+        return 40 * MB < json.loads(n.http("/status")[1])["state_unwritten_bytes"] < 48 * MB
+    premise(until(holds_enough, 30, 0.005), "the values were written")
+    if rig.armed:
+        with open(n.disk / "other", "ab") as other:
+            n.pause()
+            os.posix_fallocate(other.fileno(), 0, shutil.disk_usage(n.disk).free - 2 * MB)
+            n.resume()
+        n.squeeze(2)
+    require(until(lambda: n.etcd.delete("row/"), 30), n.says)
+    require(until(lambda: n.etcd.put("a", "b"), 30), lambda: f"the delete left {room(n)} KiB of free space and ballast")
+    still_shows(nodes, sold)
+    return f"{room(n)} KiB of free space and ballast after {starts(n)} starts"
 
 
 @case("last-copy-aside-is-called-lost", check="word")

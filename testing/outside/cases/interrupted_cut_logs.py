@@ -1,9 +1,10 @@
 """A command is killed after it has ended a log at a bad record, and before it has put the rest into `cut-off`."""
 import os
+import re
 import signal
 
 from cases import case
-from rig import ROWS_PER_MB, Node, Rig, control, fill, flip, insist, require, row, sell, still_shows
+from rig import ROWS_PER_MB, Node, Rig, control, fill, flip, insist, require, restart, row, sell, serving, still_shows, until
 
 
 def killer_at_cut_off(n: Node) -> list:
@@ -54,6 +55,34 @@ def interrupted_salvage(rig: Rig) -> str:
     if rig.armed:
         control(rig.tool(*command, "--accept-loss", wrapper=killer_at_cut_off(n))[0] == -signal.SIGKILL, "it was not killed")
     status, words = rig.tool(*command, "--accept-loss", keep=400)
+    require(status == 0, f"the second run is refused: {words}")
+    still_shows(rig.boot([n]), sold)
+    return "every sale stands"
+
+
+@case("interrupted-recover-forgets-the-log-that-was-set-aside")
+def interrupted_beside_an_aside(rig: Rig) -> str:
+    """A sole node is killed, and loses both copies of its identity and a late segment. It starts, and sets its log aside. `recover` would keep
+    the sales from there. It is killed as it sets the new, empty log aside too (disarmed: it is not), and is run again. The sales must stand."""
+    [n] = rig.cluster(1, log_retain=None, segment_size="2MiB")
+    serving(restart([n]))
+    sold = sell(n)
+    fill(n, 7)
+    n.stop()
+    written = [it for it in sorted(n.dir.glob("log/*.seg")) if b"row/" in it.read_bytes()]
+    written[-2].unlink()
+    for meta in n.dir.glob("log/meta.?"):
+        meta.write_bytes(bytes(meta.stat().st_size))
+    n.start()
+    control(until(lambda: n.has_started() and (n.dir / "log/aside").exists(), 20), n.says)
+    n.stop(signal.SIGTERM)
+    command = ["recover", n.dir, "--runtime-dir", n.runtime]
+    preview = rig.tool(*command, keep=1 << 20)[1]
+    command += re.search(r"again with (--accept-loss.*)\.", preview)[1].split()
+    if rig.armed:
+        killer = ["strace", "-f", "-P", n.dir / "log/aside.2", "-etrace=fsync", "-einject=fsync:signal=KILL"]
+        control(rig.tool(*command, wrapper=killer)[0] == -signal.SIGKILL, "it was not killed")
+    status, words = rig.tool(*command, keep=400)
     require(status == 0, f"the second run is refused: {words}")
     still_shows(rig.boot([n]), sold)
     return "every sale stands"

@@ -121,7 +121,8 @@ def leased_history(rig, ending, **flags):
     for n in others:
         n.wipe()
     require((rig.recover(seed) if ending == "recover" else rig.restore(seed, backup)) and rig.complete(seed, empty=others), seed.says)
-    later = Holders(serving(nodes))
+    rig.release_spans(serving(nodes))
+    later = Holders(nodes)
     time.sleep(5)
     later.finish()
     for i, shown in enumerate(holders.shown[::10] + holders.shown[-50:]):

@@ -14,7 +14,7 @@ from rig import Node, Rig, control, each, endpoints, fill, insist, never_forgets
 
 from cases import case
 
-from .archives import archived, export
+from .archives import archived, export, run
 from .record_promotions import follow, renew
 
 FORCED = "--accept-loss"
@@ -277,8 +277,12 @@ def restores(rig: Rig) -> str:
     stop(second)
     must_promote(rig, start(first), FORCED)
     late = start(follow([Node(rig, "s4", archive=url)], first))
-    forced = archived(rig, url, mark(first[0], "forced"))["last_revision"]  # the gap lasts until the new base, which may be later than that write
-    for revision, keys in ((before, ""), (after, "after"), (lost, "after lost"), (forced, "after forced")):
+    last = archived(rig, url, forced := mark(first[0], "forced"))["last_revision"]
+    # The gap lasts until the new base, which may be later than that write. An export from within it must be refused, and never be wrong.
+    tried = run(rig, "export", url, "--prefix", "mark/", "--until", forced, "--work-dir", rig.root)
+    require(tried.returncode in (0, 1), f"an export from within the gap crashes: {tried.stderr}")
+    is_covered = tried.returncode == 0
+    for revision, keys in [(before, ""), (after, "after"), (lost, "after lost"), *[(forced, "after forced")] * is_covered, (last, "after forced")]:
         require((found := {*export(rig, url, "mark/", revision)}) == {f"mark/{it}" for it in ["before", *keys.split()]}, f"{found} at {revision}")
     restored = Node(rig, "r1")
     require(rig.restore(restored.among([restored]), url), restored.says)
@@ -392,3 +396,31 @@ def with_users(rig: Rig) -> str:
     require(rig.attempt("release-spans", "--confirm", "--user", "root:secret", "--endpoints", new[0].address), "no release")
     require(until(lambda: etcdctl(new[3], "ada", "put slot/1 ada"), 40), new[3].says)
     return "only root is served until the release"
+
+
+@case("promotion-with-certificates")
+def with_certificates(rig: Rig) -> str:
+    """Each node has a key of its own, and is admitted as the runbook says. The ledger moves and moves back, and the members' admissions are
+    removed. A backup of that must then be restored on the same machines, with the same certificates."""
+    old = rig.cluster(3, tls=True)
+    new = follow([Node(rig, f"s{i}") for i in (1, 2, 3)], old)
+    for n in new:
+        n.flags |= rig.certificate(n)
+    for n in old + new:
+        control(rig.attempt("standby", "add", n, "--peer-cert", n.flags["peer_cert_file"], "--endpoints", endpoints(old)), f"{n} is not admitted")
+    sold = sell_to_all(old, start(new))
+    must_promote(rig, new)
+    stop(old, signal.SIGTERM)
+    still_shows(new + start(follow(old, new)), sold)
+    must_promote(rig, old)
+    still_shows(old + new, sold)
+    for n in old * rig.armed:
+        control(rig.attempt("standby", "remove", n, "--endpoints", endpoints(old)), f"{n} is not removed")
+    backup = rig.backup(old)
+    for n in old + new:
+        n.wipe()
+        n.among(old).flags["standby_of"] = None
+    control(rig.restore(old[0], backup), old[0].says)
+    require(rig.attempt("init", "--endpoints", endpoints(start(old)), "--timeout", 20), "the seed refuses the other members")
+    still_shows(old, sold)
+    return "it moved twice, and was restored"

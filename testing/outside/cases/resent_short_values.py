@@ -13,7 +13,7 @@ from rig import Node, Rig, by_role, control, each, insist, now, premise, require
 from .leaders_memory import MAPPING_MAX, PIECE
 
 KEY = "booking"
-ENTRY_START = rb"\x07.{8}\x08.{4}\x01\x07booking."  # a link, the length of the list, and a put up to its value
+ENTRY_START = rb"\x07.{8}\x30.{12}\x01\x07booking."  # a link, the length and the hash of the list, and a put up to its value
 
 
 def flip_in_entry(node: Node, value: bytes, mask: int) -> int:

@@ -57,10 +57,12 @@ def heavy_renewals(rig):
     return words
 
 
-@case("backlog-takes-the-room-for-a-vote")
-def backlog_near_the_limit(rig):
-    """C's disk is full, and it has missed 100 MB, which is less than two segments and does not fit. It is needed while B is down for a
-    minute, and then the leader reboots. The two with room must serve, and C must not have run out of space. Disarmed, no disk is full."""
+@case("backlog-takes-the-room-for-a-vote", write=fill, megabytes=100)
+@case("overwrites-take-the-room-for-a-vote", write=churn, megabytes=50)
+def backlog_near_the_limit(rig, write, megabytes):
+    """C's disk is full, and it has missed new values or overwrites. Those are less than two segments, and do not fit. It is needed
+    while B is down for a minute, and then the leader reboots. The two with room must serve, and C must not have run out of space.
+    Disarmed, no disk is full."""
     nodes = rig.nodes(3, segment_size="64MiB", log_retain="1GiB", disk_reserve="16MiB", election_timeout=None)
     a, b, c = by_role(rig.boot(nodes))
     sold = sell(a)
@@ -73,7 +75,7 @@ def backlog_near_the_limit(rig):
             give_room_until_it_serves(c)
         c.squeeze(2)
     before = starts(c)
-    fill(a, 100)
+    write(a, megabytes)
     b.stop(signal.SIGTERM)
     for _ in range(30):
         a.etcd.delete("slot/x", 1)
@@ -158,3 +160,26 @@ def full_btrfs(rig):
     require(until(lambda: n.etcd.put("a", "b"), 40), lambda: f"the deletes left {room(n)} KiB: {n.says()}")
     still_shows(nodes, sold)
     return f"{room(n)} KiB of free space and ballast are left"
+
+
+@case("btrfs-quota-is-used-up")
+def btrfs_quota(rig):
+    """Another program uses up the Btrfs quota of a cluster of one, which `df` does not show (disarmed: it does not). A client keeps
+    deleting all rows, and puts must resume with that room (C17)."""
+    nodes = [n] = rig.nodes(1, history_retention="0s")
+    sh("truncate", "-s", "1500M", image := n.disk.with_name("image"))
+    sh("mkfs.btrfs", "-q", image)
+    sh("mount", "-oloop", image, n.disk)
+    sh("btrfs", "quota", "enable", n.disk)
+    sh("btrfs", "qgroup", "limit", "450M", n.disk)
+    n.dir.mkdir()
+    sold = sell(rig.boot(nodes)[0])
+    fill(n, 120)
+    n.pause()
+    for i in range(4 * rig.armed):
+        sh("sync", "-f", n.disk)
+        subprocess.run(["dd", "if=/dev/zero", f"of={n.disk}/other-{i}", "bs=4k", "conv=fsync"], capture_output=True)
+    n.resume()
+    require(until(lambda: n.etcd.delete("row/", 2) and all(n.etcd.put(f"churn/{i % 8}", row(0)[1], 2) for i in range(300)), 60), n.says)
+    still_shows(nodes, sold)
+    return f"puts go on after {starts(n)} starts"

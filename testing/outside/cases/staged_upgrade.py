@@ -110,7 +110,7 @@ class Stages(AllFeatures):
         self.strike(leader=b, victim=c)
 
 
-@case("record-staged-upgrade", waits=600)
+@case("record-staged-upgrade", waits=600 if Stages.rate <= 5000 else 1500)
 def staged_upgrade(rig):
     """Five nodes roll from the old program to the new one, back, on again, and to `upgrade finish`, under the clients of
     record-all-features and locks-under-faults, and UPGRADE_RATE writes/s (default 1,000). At each stage one node returns from behind
@@ -118,7 +118,7 @@ def staged_upgrade(rig):
     and all five must end with the same rows."""
     old, new = programs(rig)
     rate = Stages.rate
-    sizes = dict(segment_size=None, log_retain="256MiB") if rate > 5000 else dict(segment_size="2MiB", log_retain="4MiB")
+    sizes = dict(segment_size=None, log_retain="256MiB", history_retention="10s") if rate > 5000 else dict(segment_size="2MiB", log_retain="4MiB")
     run = Stages(rig, 5, "strict", megabytes=None, background_rate=None, election_timeout=None, **sizes)
     for n in run.nodes:
         n.binary = old
@@ -134,6 +134,8 @@ def staged_upgrade(rig):
             run.upgrade(old, new)
 
     load = f"--rate={rate} --keys={5000 + rate} --connections={50 if rate > 5000 else 15} --threads={1 + rate // 15000}"
+    if rate > 5000:  # ten minutes of the usual mix would add 19 GB to each disk, and the disks are in memory
+        load += " --workload=small --mix=claims=1,hot=9"
     run.play([], load, seconds=20, pause=0.05, between=upgrade, is_calm=False)
     for n in run.nodes:
         for line in re.findall(CANNOT_READ, n.log.read_text(errors="replace")):

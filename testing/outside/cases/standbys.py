@@ -1,7 +1,9 @@
 """Standbys behind narrow or cut links, on bad disks, beside other clusters, and without admission."""
+import contextlib
 import itertools
 import json
 import os
+import shutil
 import signal
 import time
 from typing import Any
@@ -171,14 +173,18 @@ def damaged_files(rig: Rig) -> str:
 
 @case("standby-stalled")
 def stalled(rig: Rig) -> str:
-    """Three standbys freeze, and their source takes 1 GB of writes. Its log and its memory must not grow. A fourth freezes during its fetch,
+    """Three standbys freeze, and their source takes 1 GB of writes. Its log, its deleted open files and its memory must not grow. A fourth freezes during its fetch,
     and the source must give up that checkpoint. All must catch up once they thaw."""
     nodes = member, = rig.cluster(1, memory_limit="256MiB")
     standbys = [started(rig, nodes, f"s{i}") for i in (1, 2, 3)]
     fill(member, 100)
     churn(member, 200)
     def costs() -> tuple[int, int]:
-        return len(list(member.dir.glob("log/*.seg"))), member.peak_memory()
+        deleted = 0
+        for fd in os.scandir(f"/proc/{member.proc.pid}/fd"):
+            with contextlib.suppress(FileNotFoundError):
+                deleted += os.readlink(fd).endswith("(deleted)")
+        return len(list(member.dir.glob("log/*.seg"))) + deleted, member.peak_memory()
     before = costs()
     for n in standbys * rig.armed:
         n.pause()
@@ -377,22 +383,40 @@ def certificates(rig: Rig) -> str:
 @case("standby-certificate-speaks-as-member")
 def speaks_as_member(rig: Rig) -> str:
     """A standby's certificate is valid for a member's host too, as a wildcard would be. The standby is removed. An empty node with that
-    certificate then starts in the member's place, and must not get the ledger."""
+    certificate then starts in the member's place, and must not get the ledger, even once the others have been killed. Nor may a renewal
+    with a new key. The member's own certificate must get the seat."""
     nodes = by_role(rig.cluster(3, tls=True))
     member, standby = nodes.pop(), standby_of(rig, nodes)
     own_ip, standby.ip = standby.ip, member.ip if rig.armed else standby.ip
     member.stop()
-    standby.flags |= (certificate := rig.certificate(standby))
-    standby.ip = own_ip
+    def issue(name: str) -> dict[str, str]:
+        flags = rig.certificate(standby)
+        return flags | {it: shutil.copy(flags[it], f"{flags[it]}.{name}") for it in ("peer_cert_file", "peer_key_file")}
+    # The admitted certificate has a name that the cluster never hears of, so only its key gives it away.
+    renewed, standby.name = issue("renewed"), "wildcard"
+    certificate, standby.name, standby.ip = issue("admitted"), "s1", own_ip
+    standby.flags |= certificate
     at = ["--endpoints", endpoints(nodes)]
     control(rig.attempt("standby", "add", standby, "--peer-cert", certificate["peer_cert_file"], *at), "it is not admitted")
     serving(start([standby]))
     control(rig.attempt("standby", "remove", standby, *at), "it is not removed")
     insist(nodes[0].etcd.put, "secret", "x")
-    member.wipe()
-    member.flags |= certificate
-    member.start()
-    require(not until(lambda: member.etcd.get("secret", LOCAL, timeout=2), 30), "a removed standby's certificate has taken a member's seat")
+    def gets_ledger(flags: dict[str, str], seconds: int) -> bool:
+        member.wipe()
+        member.flags |= flags
+        member.start()
+        return bool(until(lambda: member.etcd.get("secret", LOCAL, timeout=2), seconds))
+    require(not gets_ledger(certificate, 30), "a removed standby's certificate has taken a member's seat")
+    for n in nodes:
+        n.stop(signal.SIGKILL)
+    def refusals() -> int:
+        return nodes[0].log.read_text().count("belongs to the standby s1")
+    before = refusals()
+    start(nodes[:1])
+    require(not rig.armed or until(lambda: refusals() > before, 20), "a member that has restarted without a majority accepts it")
+    serving(nodes[:1] + start(nodes[1:]))
+    require(not gets_ledger(renewed, 15), "a renewed certificate has taken a member's seat")
+    require(gets_ledger(rig.certificate(member), 40), "the member's own certificate is refused")
     return "it got nothing"
 
 

@@ -50,6 +50,8 @@ pub struct Machine {
     pub leader_priority: u32,
     /// What the process is told of the free space on its disk.
     pub space: Space,
+    /// How much its log may take in each tick. Without this, that is 1 MiB during the alarm.
+    pub log_room_bytes: Option<u64>,
     /// The operator gives the next process the wrong `--durability`.
     pub will_be_misconfigured: bool,
     /// What the process is told of its use of the CPU. This does not slow it down.
@@ -88,6 +90,7 @@ impl Machine {
             paused_until: 0,
             io: IoDelays::default(),
             space: Space::Ample,
+            log_room_bytes: None,
             will_be_misconfigured: false,
             leader_priority: 0,
             cpu: AMPLE_CPU,

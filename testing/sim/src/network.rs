@@ -34,7 +34,7 @@ pub enum Connection {
 }
 
 impl Connection {
-    /// Some small messages take the bulk connection by chance, as the server's riders do. No rule
+    /// Some small messages take the bulk connection by chance, as the server's piggybacked ones do. No rule
     /// may depend on their order among the others.
     fn draw(message: &PeerMessage, rng: &mut Rng) -> Self {
         let may_stray = match message {

@@ -16,10 +16,10 @@ use crate::random::pick;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Compactor {
     Clients,
-    Chore,
+    BackgroundTask,
 }
 
-/// How much history [`Compactor::Chore`] keeps.
+/// How much history [`Compactor::BackgroundTask`] keeps.
 pub const RETENTION_TICKS: u64 = 50;
 
 /// The seeds from this one on have a compactor in every other run.
@@ -43,9 +43,15 @@ pub const FIRST_CLEARING_SEED: u64 = 4_000_000;
 /// In these seeds, the operator upgrades machines, takes them back, and finishes the upgrade.
 pub const SEEDS_WITH_UPGRADES: std::ops::Range<u64> = 5_000_000..6_000_000;
 
+/// In these seeds, a disk that raises the alarm may have too little room for the next entry.
+pub const SEEDS_WITHOUT_ROOM: std::ops::Range<u64> = 9_000_000_000..10_000_000_000;
+
 /// From this seed on, the low bits of a seed choose its features, so that each meets all the others.
 /// The ranges above stay as they are, because tests and the journal name seeds in them.
 pub const FIRST_MIXED_SEED: u64 = 10_000_000_000;
+
+/// From this mixed seed on, two more bits choose whether the operator moves seats, and gives machines a `--leader-priority`.
+pub const FIRST_MOVING_SEED: u64 = 20_000_000_000;
 
 /// What only some runs have. Its number is the bit that turns it on in a mixed seed. The two lowest bits
 /// choose the [`Compactor`].
@@ -53,22 +59,24 @@ pub const FIRST_MIXED_SEED: u64 = 10_000_000_000;
 enum Feature {
     Leases = 2,
     Users,
-    Clears,
+    RangeTombstones,
     PastReads,
     LateAcks,
     Upgrades,
     HeavyLog,
+    Moves,
+    Priorities,
 }
 
 impl Feature {
     fn is_in(self, seed: u64) -> bool {
-        if seed >= FIRST_MIXED_SEED {
-            return seed >> self as u32 & 1 == 1;
-        }
+        let has_bit = seed >> self as u32 & 1 == 1;
         match self {
+            Self::Moves | Self::Priorities => has_bit && seed >= FIRST_MOVING_SEED,
+            _ if seed >= FIRST_MIXED_SEED => has_bit,
             Self::Leases => seed / FIRST_LEASING_SEED % 2 == 1,
             Self::Users => SEEDS_WITH_USERS.contains(&seed),
-            Self::Clears => (FIRST_CLEARING_SEED..SEEDS_WITH_USERS.start).contains(&seed),
+            Self::RangeTombstones => (FIRST_CLEARING_SEED..SEEDS_WITH_USERS.start).contains(&seed),
             Self::PastReads => seed >= FIRST_PAST_READING_SEED && (seed / 10_000).is_multiple_of(2),
             Self::LateAcks => seed / FIRST_LATE_ACK_SEED == 1,
             Self::Upgrades => SEEDS_WITH_UPGRADES.contains(&seed),
@@ -136,8 +144,16 @@ impl Plan {
         Feature::PastReads.is_in(self.seed)
     }
 
-    pub fn has_clears(&self) -> bool {
-        Feature::Clears.is_in(self.seed)
+    pub fn has_range_tombstones(&self) -> bool {
+        Feature::RangeTombstones.is_in(self.seed)
+    }
+
+    pub fn has_moves(&self) -> bool {
+        Feature::Moves.is_in(self.seed)
+    }
+
+    pub fn has_priorities(&self) -> bool {
+        Feature::Priorities.is_in(self.seed)
     }
 
     /// A cluster with a healthy network and generous limits, for a scenario to start from.
@@ -178,7 +194,7 @@ impl Plan {
         let plan = Self {
             seed,
             mutant,
-            compactor: [Compactor::Clients, Compactor::Chore]
+            compactor: [Compactor::Clients, Compactor::BackgroundTask]
                 .get(seed as usize % 4)
                 .copied()
                 .filter(|_| seed >= FIRST_COMPACTING_SEED),
@@ -220,12 +236,13 @@ impl Plan {
         // With this, the window often closes because its writes are old.
         let window_old_max = plan.limits.window_max >> (seed % 2);
         let plan = Self { limits: Limits { window_old_max, ..plan.limits }, ..plan };
-        let plan = if plan.has_clears() { plan.with_clears() } else { plan };
-        if Feature::LateAcks.is_in(seed) { plan.with_late_acks(rng) } else { plan }
+        let plan = if plan.has_range_tombstones() { plan.with_range_tombstones() } else { plan };
+        let plan = if Feature::LateAcks.is_in(seed) { plan.with_late_acks(rng) } else { plan };
+        if plan.has_moves() { Self { spares: pick(rng, [1, 2]), ..plan } } else { plan }
     }
 
     /// A delete of three keys then counts as a large one.
-    fn with_clears(self) -> Self {
+    fn with_range_tombstones(self) -> Self {
         let limits = Limits { entry_bytes_max: 1500, ..self.limits };
         let value_bytes_max = self.value_bytes_max.min(300);
         Self { limits, value_bytes_max, keys: 6, costly_every: Some(2), ..self }

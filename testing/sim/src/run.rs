@@ -38,7 +38,7 @@ pub fn simulate(seed: u64, mutant: Option<Mutant>) -> Run {
     let mut world = World::new(plan);
     note!("{:?}", world.plan);
     let violation = guarded(|| {
-        let mut nemesis = Nemesis::new(seed);
+        let mut nemesis = Nemesis::new(&world.plan);
         while world.now() < nemesis.ends_at() {
             world.step()?;
             nemesis.act(&mut world);

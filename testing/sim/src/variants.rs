@@ -38,7 +38,7 @@ variants! {
     Input<'_, Caller> {
         Call, CallsRefused,
         Message, Dialled, Closed, Refused, Invited, Promoted, Connected, Disconnected, Unreachable, MessagesLost,
-        Health, ExtraLogBytes, LogOutweighsState, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
+        Health, LogRoom, ExtraLogBytes, LogOutweighsState, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
         Log, LogRead, LogReadThrottled, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
         CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointExpected,

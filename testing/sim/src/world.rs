@@ -121,6 +121,9 @@ impl World {
             rng,
             plan,
         };
+        if world.plan.has_priorities() {
+            world.machines.iter_mut().for_each(|it| it.leader_priority = world.rng.u32(..4));
+        }
         for machine in 0..world.plan.initial_members {
             let delay = world.rng.u64(..2 * TICK);
             world.boot_after(machine, delay);
@@ -385,7 +388,7 @@ impl World {
             if self.plan.reads_the_past() && self.rng.bool() {
                 self.request_past(machine);
             }
-            if self.plan.has_clears() && self.rng.u8(..8) == 0 {
+            if self.plan.has_range_tombstones() && self.rng.u8(..8) == 0 {
                 let id = self.calls.next_id();
                 let request = self.clients.draw_large_delete(id, &mut self.rng);
                 detail!("call {id} to n{machine}: a large delete");

@@ -220,10 +220,13 @@ impl OnlineChecker {
             *row = Row { number: key.number, revision, write_id: write.id };
         }
         drop(row);
-        if let Some((word, bit)) = self.existence_bit(key) {
+        // Most reads show nothing new, and a write would take the cache line from all other threads.
+        if let Some((word, bit)) = self.existence_bit(key).filter(|_| !self.exists(key)) {
             word.fetch_or(bit, SeqCst);
         }
-        self.revision_shown.fetch_max(revision, SeqCst);
+        if revision > self.revision_shown.load(SeqCst) {
+            self.revision_shown.fetch_max(revision, SeqCst);
+        }
         Ok(())
     }
 

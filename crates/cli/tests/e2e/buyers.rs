@@ -499,3 +499,15 @@ async fn bench_sells_a_capacity_out_by_single_calls_and_through_the_stream() {
         assert!(report["lost_claims"].as_u64() > Some(300), "{report}");
     }
 }
+
+#[tokio::test]
+async fn an_add_that_comes_before_init_is_told_to_try_again() {
+    let mut cluster = Cluster::plan(1, "127.0.0.1", "");
+    cluster.nodes[0].start();
+    cluster.nodes[0].await_reason("tidemark init").await;
+    let mut config = config(&cluster);
+    config.retries = false;
+    let refusal = Client::new(config).add(take(1)).await.unwrap_err();
+    assert!(matches!(&refusal, Error::NotApplied(it) if it.code == Code::Unavailable), "{refusal}");
+    assert_says(&refusal.to_string(), "has yet to find its cluster");
+}

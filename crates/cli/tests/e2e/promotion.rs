@@ -330,14 +330,14 @@ async fn only_root_promotes_with_or_without_the_old_cluster() {
 }
 
 #[tokio::test]
-async fn standbys_with_certificates_of_their_own_become_members() {
+async fn standbys_with_the_members_certificate_become_members() {
     let certificates = Certificates::new();
     let cluster = Cluster::start(1, &certificates.as_peer("member")).await;
     for name in ["s1", "s2"] {
         let (file, at) = (certificates.file_of("member"), &cluster.nodes[0].client);
-        tidemark(&format!("standby add {name} --endpoints {at} --peer-cert {}", file.display()))
-            .await
-            .unwrap();
+        let add = format!("standby add {name} --endpoints {at} --peer-cert {}", file.display());
+        assert_says(&tidemark(&add).await.unwrap_err(), "or add --shared-key");
+        tidemark(&format!("{add} --shared-key")).await.unwrap();
     }
     let second: [Node; 2] = standbys(&cluster, &certificates.as_peer("member")).await;
     promote(&second, "").await.unwrap();

@@ -1,4 +1,4 @@
-//! The chore that ends leases. It holds a few thousand deadlines at most, however many leases exist.
+//! The background task that ends leases. It holds a few thousand deadlines at most, however many leases exist.
 //!
 //! While there are leases it advances the cluster's clock five times a second, and whenever a deadline is
 //! due. Each such step is followed by a *round*, which reads the deadlines that the clock has passed and
@@ -15,8 +15,8 @@ use tidemark_kv::{Command, Refusal, Request};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use crate::background_tasks::{BackgroundTask, Leading, Moment, body};
 use crate::call::{Answer, Reply};
-use crate::chores::{Chore, Leading, Moment, body};
 use crate::failure::Failure;
 
 /// An election makes every lease later by up to this much, besides the time without a leader.
@@ -37,7 +37,7 @@ pub(crate) struct Expiry {
     work: Option<Work>,
 }
 
-/// What the chore knows within one term.
+/// What the background task knows within one term.
 #[derive(Default)]
 struct Work {
     leading: Leading,
@@ -97,7 +97,7 @@ impl Expiry {
     }
 }
 
-impl Chore for Expiry {
+impl BackgroundTask for Expiry {
     fn observe(&mut self, moment: Moment) {
         if self.work.as_ref().map(|it| it.leading.term) != moment.leading.map(|it| it.term) {
             self.work = None;
@@ -184,7 +184,9 @@ impl Work {
     }
 
     fn handle_answer(&mut self, command: &Command, answer: &Answer) {
-        let is_too_costly = matches!(answer, Err(Failure::Refused(Refusal::TooCostly)));
+        // The same request would be refused again in every round, so it must be made in another way.
+        let is_too_costly =
+            matches!(answer, Err(Failure::Refused(Refusal::TooCostly | Refusal::WriteTooLarge)));
         self.closing -= usize::from(matches!(command, Command::Close(_)));
         match command {
             Command::AdvanceClock(_) => {
@@ -304,6 +306,23 @@ mod tests {
             work.round.open -= 1;
         }
         assert!(work.round.is_over(), "some leases end late");
+    }
+
+    #[test]
+    fn a_batch_that_does_not_fit_an_entry_is_split_until_each_lease_is_closed_alone() {
+        for refusal in [Refusal::TooCostly, Refusal::WriteTooLarge] {
+            let mut work =
+                Work { batch_len: BATCH_MAX, deadlines_left_in_tick: 1000, ..Work::default() };
+            work.round.waiting = (1..=5).map(|id| Deadline { at: 5, id }).collect();
+            let mut closed = 0;
+            while let Some(command) = work.next_command() {
+                match command {
+                    Command::Close(_) => closed += 1,
+                    _ => work.handle_answer(&command, &Err(refusal.into())),
+                }
+            }
+            assert_eq!(closed, 5, "{refusal:?}");
+        }
     }
 
     #[test]

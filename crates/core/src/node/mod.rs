@@ -9,9 +9,9 @@ use tidemark_log::Index;
 use tidemark_replica::{Action, Config, Replica, Waiting, WatchLimit, WatchRefusal};
 
 use crate::admission::{Admission, Client, Room};
+use crate::background_tasks::{BackgroundTask, BackgroundTasks, Moment};
 use crate::boot::{self, Storage};
 use crate::call::Answer;
-use crate::chores::{Chore, Chores, Moment};
 use crate::departure::Departure;
 use crate::first_version::serves_nothing;
 use crate::input::Input;
@@ -31,7 +31,7 @@ pub struct Core<C> {
     replica: Replica,
     admission: Admission<C>,
     router: Router,
-    chores: Chores,
+    background_tasks: BackgroundTasks,
     policy: SlowLeaderPolicy,
     priority: LeaderPriority,
     /// Empty between polls, and kept for its memory.
@@ -60,7 +60,7 @@ impl<C: Client> Core<C> {
             replica,
             admission: Admission::new(limits),
             router,
-            chores: Chores::default(),
+            background_tasks: BackgroundTasks::default(),
             policy: SlowLeaderPolicy::default(),
             priority: LeaderPriority::default(),
             actions: Vec::new(),
@@ -73,13 +73,13 @@ impl<C: Client> Core<C> {
     }
 
     /// Gives the node some background work, which it does whenever it leads.
-    pub fn add_chore(&mut self, chore: impl Chore + 'static) {
-        self.chores.add(Box::new(chore));
+    pub fn add_background_task(&mut self, background_task: impl BackgroundTask + 'static) {
+        self.background_tasks.add(Box::new(background_task));
     }
 
     /// Makes the node end leases whenever it leads. `tick` is the interval of the host's ticks.
     pub fn expire_leases(&mut self, tick: Duration) {
-        self.add_chore(Expiry::new(tick));
+        self.add_background_task(Expiry::new(tick));
     }
 
     /// Has leadership come to this node while no other voter that is ready has a higher priority. The default is 0.
@@ -103,7 +103,7 @@ impl<C: Client> Core<C> {
             departure.tick(replica, router);
         } else {
             self.tick_priority();
-            self.tick_chores();
+            self.tick_background_tasks();
         }
     }
 
@@ -158,6 +158,7 @@ impl<C: Client> Core<C> {
             }
 
             Input::Health(health) => health.report_to(replica),
+            Input::LogRoom(bytes) => replica.set_log_room(bytes),
             Input::LogOutweighsState(outweighs) => replica.set_log_outweighs_state(outweighs),
             Input::ExtraLogBytes(bytes) => replica.set_extra_log_bytes(bytes),
             Input::Clock(now) => {
@@ -223,8 +224,8 @@ impl<C: Client> Core<C> {
     /// Appends everything that the host must now do to `outputs`.
     pub fn poll(&mut self, outputs: &mut Vec<Output>) {
         self.poll_calls();
-        if self.router.outbox().has_chore_answers() {
-            self.poll_chores();
+        if self.router.outbox().has_background_task_answers() {
+            self.poll_background_tasks();
             self.poll_calls();
         }
         // An answer may make room for a waiting call, or call for another attempt.
@@ -296,21 +297,21 @@ impl<C: Client> Core<C> {
         self.router.reply_memory().clone()
     }
 
-    fn tick_chores(&mut self) {
+    fn tick_background_tasks(&mut self) {
         let leading = self.router.leading(&mut self.replica);
         let (now, committed) = (self.router.now(), self.replica.committed().index);
-        self.chores.tick(Moment { now, committed, leading });
-        self.poll_chores();
+        self.background_tasks.tick(Moment { now, committed, leading });
+        self.poll_background_tasks();
     }
 
-    fn poll_chores(&mut self) {
-        let Self { replica, router, chores, .. } = self;
-        for (chore, answer) in router.outbox().drain_chore_answers() {
-            chores.handle_answer(chore, answer);
+    fn poll_background_tasks(&mut self) {
+        let Self { replica, router, background_tasks, .. } = self;
+        for (background_task, answer) in router.outbox().drain_background_task_answers() {
+            background_tasks.handle_answer(background_task, answer);
         }
         if replica.is_leader() && !serves_nothing(&replica.identity().membership) {
-            for (id, request, allowance) in chores.poll() {
-                router.handle_chore(replica, id, request, allowance);
+            for (id, request, allowance) in background_tasks.poll() {
+                router.handle_background_task(replica, id, request, allowance);
             }
         }
     }

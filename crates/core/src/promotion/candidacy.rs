@@ -90,6 +90,9 @@ impl Candidacy {
             self.hold = Some(taken);
             mutant!(FollowWhilePledged => self.hold = None);
         }
+        if self.pledges.last().is_some_and(|it| it.predecessor != cluster_id) {
+            self.fresh_start = 0;
+        }
         open.push(pledge);
         self.pledges = open;
         Ok(())
@@ -115,7 +118,7 @@ impl Candidacy {
     /// Fails if a standby whose state is of `cluster_id` has left the cluster that its pledge would replace.
     ///
     /// Two planned promotions share no standby. The first wins, and the standbys of the second follow its successor between
-    /// two orders. If they then asked that cluster to hand over, both commands would succeed.
+    /// two orders. The second command would never see a last entry, and would wait for one.
     pub fn check_still_follows(&self, cluster_id: u64) -> Result<(), String> {
         let has_left = self.pledges.last().is_some_and(|it| it.predecessor != cluster_id);
         if has_left && self.begun.is_none() {

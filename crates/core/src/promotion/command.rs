@@ -21,8 +21,8 @@ enum Phase {
     Looking,
     Pledging(Pledge),
     /// The standbys catch up with the old cluster, which then hands over.
-    Closing(Successor),
-    HandingOver(Successor),
+    Closing(Pledge),
+    HandingOver(Pledge),
     /// The standbys catch up with the furthest, and then claim the archive.
     Levelling(Handover),
     Claiming(Handover),
@@ -72,7 +72,7 @@ impl Promotion {
         match self.phase.clone() {
             Phase::Pledging(pledge) => Order::Pledge(pledge),
             Phase::Closing(_) => follow(None, false),
-            Phase::HandingOver(successor) if has_turn => Order::HandOver(successor),
+            Phase::HandingOver(pledge) if has_turn => Order::HandOver(pledge),
             Phase::Levelling(it) => follow(Some(it.last.index), !self.resumes),
             Phase::Claiming(handover) => Order::Claim(handover),
             Phase::Beginning(handover) if handover.is_forced && ballot > 0 => {
@@ -97,7 +97,7 @@ impl Promotion {
                 if reports.iter().any(|it| it.found.is_some()) =>
             {
                 let handover = found_by(&reports)?.expect("one has found it");
-                check_has_all(&handover, own.voters.iter())?;
+                check_has_all(&handover, own.successor.voters.iter())?;
                 Phase::Beginning(handover)
             }
             (Phase::HandingOver(_), _) => {
@@ -116,11 +116,11 @@ impl Promotion {
                 Ok(phase) => phase,
                 Err(why) => return Ok(Step::Wait(why)),
             },
-            (Phase::Closing(successor), None) => match first_not(&reports, |it| it.is_close) {
+            (Phase::Closing(pledge), None) => match first_not(&reports, |it| it.is_close) {
                 Some((name, _)) => {
                     return Ok(Step::Wait(format!("{name} lags behind the old cluster")));
                 }
-                None => Phase::HandingOver(successor),
+                None => Phase::HandingOver(pledge),
             },
             (Phase::Levelling(handover), None) => {
                 // A later run may have finished an earlier successor since the pledges. This one must then not begin.
@@ -183,11 +183,14 @@ impl Promotion {
                     "the old cluster is alive: {name} hears from it. Without --accept-loss, the promotion loses nothing"
                 ));
             }
-        } else if let Some((name, _)) = first_not(reports, |it| it.has_leader) {
-            return Ok(Err(format!(
-                "{name} does not hear from a leader of the old cluster. If that region is lost, make sure that its \
-                 nodes stay stopped, and add --accept-loss"
-            )));
+        } else {
+            check_none_forced(reports)?;
+            if let Some((name, _)) = first_not(reports, |it| it.has_leader) {
+                return Ok(Err(format!(
+                    "{name} does not hear from a leader of the old cluster. If that region is lost, make sure that \
+                     its nodes stay stopped, and add --accept-loss"
+                )));
+            }
         }
         self.ballot = ballot;
         Ok(Ok(Phase::Pledging(Pledge {
@@ -220,7 +223,8 @@ impl Promotion {
             }));
         }
         if !pledge.is_forced {
-            return Ok(Ok(Phase::Closing(pledge.successor)));
+            check_none_forced(reports)?;
+            return Ok(Ok(Phase::Closing(pledge)));
         }
         // An entry that a standby has taken, and not yet applied, may be a last entry.
         if let Some((name, _)) = first_not(reports, |it| it.is_settled) {
@@ -296,6 +300,22 @@ fn check_not_given_up(handover: &Handover, reports: &[&Report]) -> Result<(), St
         successor.cluster_id,
         joined.collect::<Vec<_>>().join(", ")
     ))
+}
+
+/// No planned run lifts the holds of a forced one that has started afresh, since that may have a claim or a voter by now.
+///
+/// A planned run looks at A, B and C, and stalls. The region is lost, and a run that forces B and C claims the archive. The
+/// first has the higher ballot, by A's clock. If it let B and C take a last entry from A, that successor would serve, and then
+/// halt for the claim: a forced successor always counts as later than a planned one.
+fn check_none_forced(reports: &[&Report]) -> Result<(), String> {
+    mutant!(LiftHoldsOfForcedRun => return Ok(()));
+    first_not(reports, |it| it.fresh_start == 0).map_or(Ok(()), |(name, _)| {
+        Err(format!(
+            "a forced promotion of {name} may have taken effect. To finish it, keep the old cluster stopped, and add \
+             --accept-loss. If it has finished without {name}, stop {name} and run `tidemark recover DIR --rejoin` there. \
+             To give it up, do that on each of its standbys, but only if none of them has served as a voter"
+        ))
+    })
 }
 
 /// Standbys at one index must have one state. Two differ only if the old cluster was rolled back, or they follow two copies of it.

@@ -39,8 +39,8 @@ pub enum Order {
         /// Whether this run has found no successor to finish, and goes on to force one of its own.
         starts_afresh: bool,
     },
-    /// Ask the old cluster to commit a last entry that names this successor.
-    HandOver(Successor),
+    /// Ask the predecessor in this pledge to commit a last entry that names its successor.
+    HandOver(Pledge),
     /// Claim the archive for this forced successor.
     Claim(Handover),
     /// Become a voter of this forced successor.
@@ -101,7 +101,7 @@ pub struct Following {
     pub cluster_id: u64,
     /// That cluster's version.
     pub version: ClusterVersion,
-    /// The ballot of the latest run that has told it that it [starts afresh](Order::Follow), or zero.
+    /// The ballot of the latest run that has told it that it [starts afresh](Order::Follow) from that cluster, or zero.
     pub fresh_start: u64,
     /// The last entry that it has applied.
     pub applied: Position,

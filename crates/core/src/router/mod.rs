@@ -26,8 +26,10 @@ use self::early_answers::EarlyAnswers;
 use crate::admin::{self, ChangeOutcome, LeaderTransfers};
 use crate::admission::Attempt;
 use crate::applying::Applying;
-use crate::call::{Allowance, Answer, CALL_TICKS_MAX, Call, ChoreId, Operation, Origin, Reply};
-use crate::chores::Leading;
+use crate::background_tasks::Leading;
+use crate::call::{
+    Allowance, Answer, BackgroundTaskId, CALL_TICKS_MAX, Call, Operation, Origin, Reply,
+};
 use crate::failure::Failure;
 use crate::first_version::{NOTHING_IS_SERVED, is_for_operators, serves_nothing};
 use crate::forwarding::{CostlyPeerCalls, Forwards, Outgoing, RequestIds};
@@ -145,9 +147,10 @@ impl Router {
             return None;
         }
         let (term, millis) = (replica.term(), self.stopwatch.millis());
-        let (last_grant, last_clear) = (self.last_grant, self.writes.last_clear());
+        let (last_grant, last_range_tombstone) =
+            (self.last_grant, self.writes.last_range_tombstone());
         let leads = replica.may_evaluate() && !has_handed_over(replica);
-        leads.then_some(Leading { term, millis, last_grant, last_clear })
+        leads.then_some(Leading { term, millis, last_grant, last_range_tombstone })
     }
 
     pub fn reply_memory(&self) -> &ReplyMemory {
@@ -210,14 +213,14 @@ impl Router {
         self.route(replica, call);
     }
 
-    pub fn handle_chore(
+    pub fn handle_background_task(
         &mut self,
         replica: &mut Replica,
-        chore: ChoreId,
+        background_task: BackgroundTaskId,
         request: Arc<Request>,
         allowance: Allowance,
     ) {
-        let origin = Origin::Leader(chore);
+        let origin = Origin::Leader(background_task);
         if let Err(refusal) = request.validate() {
             return self.answer(origin, Err(refusal.into()));
         }
@@ -358,7 +361,7 @@ impl Router {
     }
 
     /// Holds a call that has not been written and has nowhere to go. A forwarded call goes back to
-    /// its sender instead, which routes it again. A chore decides for itself whether to try again.
+    /// its sender instead, which routes it again. A background task decides for itself whether to try again.
     fn park(&mut self, call: Call) {
         match call.origin {
             Origin::Client(_) => self.parked.push_back(call),

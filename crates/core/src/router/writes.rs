@@ -301,6 +301,9 @@ impl Router {
 
     pub(super) fn tick_writes(&mut self, replica: &mut Replica) {
         self.writes.drop_spent();
+        if self.writes.has_queued() {
+            replica.note_queued_writes();
+        }
         for part in self.writes.recall_overdue(replica.stall().is_some()).into_iter().rev() {
             self.prefetch_singly(replica, part);
         }

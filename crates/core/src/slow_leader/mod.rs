@@ -6,11 +6,12 @@
 //! Each tries to outdo that in [trials](trial), and *offers* to lead once it has won enough of them.
 //!
 //! A trial can mislead, so a change that did not help is not repeated for a while. That [`BackOff`]
-//! never holds while writes time out.
+//! never holds while writes time out. Only once leadership has [gone round](rotation) for lack of CPU does a leader stay even then.
 //!
 //! This module can only read the replica. If its advice is wrong, that costs an election.
 
 mod probe;
+mod rotation;
 mod trial;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use tidemark_mutant::mutant;
 use tidemark_replica::{DiskId, Member, Name, Replica};
 
 use self::probe::{PROBE_MARK, Probes};
+use self::rotation::Rotation;
 use self::trial::{Peers, Step, Trial};
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
@@ -70,6 +72,7 @@ pub(crate) struct SlowLeaderPolicy {
     /// When this node last won a trial, or saw a new term.
     unsettled_at: Option<Duration>,
     back_off: Option<BackOff>,
+    rotation: Rotation,
     asks_for_probes_until: Duration,
     /// When each node's connection last ended, if that was lately.
     lost_at: BTreeMap<Name, Duration>,
@@ -179,6 +182,9 @@ impl SlowLeaderPolicy {
             self.probes = Probes::default();
             self.unsettled_at = Some(now);
         }
+        if let Some(leader) = replica.leader() {
+            self.rotation.note_leader(leader.disk, now);
+        }
         if self.samples.last_at().is_none_or(|last| now >= last + SAMPLE_INTERVAL) {
             self.samples.push(self.usage);
             // With fewer than three voters, every majority includes the slow node.
@@ -194,7 +200,8 @@ impl SlowLeaderPolicy {
     fn challenge_if_slow(&mut self, replica: &Replica, is_overdue: bool, outbox: &mut Outbox) {
         let Some(pace) = self.samples.pace(is_overdue) else { return };
         let now = self.usage.at;
-        let must_stay = self.back_off.as_mut().is_some_and(|it| it.holds(pace, now));
+        let must_stay = self.back_off.as_mut().is_some_and(|it| it.holds(pace, now))
+            || self.rotation.holds(pace, now);
         if self.challenge.as_ref().is_some_and(|it| !it.offers.is_empty()) {
             return;
         }
@@ -205,6 +212,7 @@ impl SlowLeaderPolicy {
         if pace.is_slow() && !must_stay {
             self.challenge =
                 Some(Challenge { since, committed, pace, offers: Vec::new(), hand_overs: 0 });
+            self.rotation.note_challenge(pace, now);
             broadcast(replica, outbox, |_| PingMessage::Challenge { since, pace });
         }
     }
@@ -255,6 +263,7 @@ impl SlowLeaderPolicy {
             PingMessage::Pong { sent } => self.continue_trial(replica, outbox, from, sent),
             PingMessage::Challenge { since, pace } => {
                 if is_leaders {
+                    self.rotation.note_challenge(pace, self.usage.at);
                     self.contest.take_if(|it| (&it.leader, it.since) != (from, since));
                     let new =
                         || Contest { leader: from.clone(), since, pace, wins: 0, trial: None };

@@ -98,10 +98,7 @@ impl<C: Client> Standby<C> {
             Order::Begin { ballot, handover } => {
                 candidacy.begin(ballot, handover, applied).map_err(Failure::Rejected)?;
             }
-            Order::HandOver(_) => {
-                candidacy.check_still_follows(cluster_id).map_err(Failure::Rejected)?;
-            }
-            Order::Look | Order::Claim(_) => {}
+            Order::Look | Order::HandOver(_) | Order::Claim(_) => {}
         }
         self.note_succession();
         let hold = self.candidacy().hold();

@@ -94,7 +94,11 @@ fn an_index_that_would_overflow_is_refused() {
 fn change(name: &str, keys: &[[u8; 32]], is_removal: bool) -> Request {
     let keys = keys.iter().map(|it| it.to_vec().into()).collect();
     let standby = Some(Admitted { name: name.to_owned(), keys });
-    Request::Command(Command::ChangeStandbys(ChangeStandbys { standby, is_removal }))
+    Request::Command(Command::ChangeStandbys(ChangeStandbys {
+        standby,
+        is_removal,
+        is_shared: false,
+    }))
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! One read of the log, in which a watcher finds its own events without looking at the others.
 
-use tidemark_kv::{Clear, Span};
+use tidemark_kv::{RangeTombstone, Span};
 use tidemark_log::Entry;
 
 use super::digest::{Fingerprint, fingerprints_of};
@@ -17,8 +17,8 @@ pub struct Changes {
     by_key: Vec<u32>,
     /// Those of all the keys, in order.
     pub(super) fingerprints: Vec<Fingerprint>,
-    /// The entries that begin clears, in order. `events` lacks the keys that those hide.
-    pub(super) clears: Vec<(Entry, Vec<Clear>)>,
+    /// The entries that begin range tombstones, in order. `events` lacks the keys that those hide.
+    pub(super) range_tombstones: Vec<(Entry, Vec<RangeTombstone>)>,
 }
 
 impl Changes {
@@ -27,21 +27,35 @@ impl Changes {
         let mut by_key: Vec<u32> = (0..events.len() as u32).collect();
         by_key.sort_unstable_by_key(|number| events.get(*number as usize).key);
         let fingerprints = fingerprints_of((0..events.len()).map(|number| events.get(number).key));
-        Self { first, last, events, policy_changed_at: 0, by_key, fingerprints, clears: Vec::new() }
+        Self {
+            first,
+            last,
+            events,
+            policy_changed_at: 0,
+            by_key,
+            fingerprints,
+            range_tombstones: Vec::new(),
+        }
     }
 
     /// The memory that it holds.
     pub(super) fn bytes(&self) -> usize {
         const BOOKKEEPING_BYTES: usize = 320;
         let sorted_bytes = size_of_val(&self.by_key[..]) + size_of_val(&self.fingerprints[..]);
-        let entry_bytes: usize = self.clears.iter().map(|(it, _)| 2 * it.payload.len()).sum();
+        let entry_bytes: usize =
+            self.range_tombstones.iter().map(|(it, _)| 2 * it.payload.len()).sum();
         BOOKKEEPING_BYTES + self.events.bytes() + sorted_bytes + entry_bytes
     }
 
     /// The first entry from `first` on that may hide keys in `span`.
     pub(super) fn clearing(&self, span: Span<'_>, first: u64) -> Option<&Entry> {
-        let hides = |clears: &[Clear]| clears.iter().any(|it| it.span().overlap(span).is_some());
-        let found = self.clears.iter().find(|(it, clears)| it.index.0 >= first && hides(clears));
+        let hides = |range_tombstones: &[RangeTombstone]| {
+            range_tombstones.iter().any(|it| it.span().overlap(span).is_some())
+        };
+        let found = self
+            .range_tombstones
+            .iter()
+            .find(|(it, range_tombstones)| it.index.0 >= first && hides(range_tombstones));
         found.map(|(entry, _)| entry)
     }
 

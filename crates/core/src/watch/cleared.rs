@@ -5,7 +5,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tidemark_kv::{Clear, Effect, Effects, History, Past, Refusal, Span, Table, View, remove_key};
+use tidemark_kv::{
+    Effect, Effects, History, Past, RangeTombstone, Refusal, Span, Table, View, remove_key,
+};
 use tidemark_log::Entry;
 
 use super::events::Events;
@@ -25,7 +27,7 @@ pub(super) struct Options {
     pub fragment: bool,
 }
 
-/// The first event that has not been taken: its effect, and its key if that effect is a clear.
+/// The first event that has not been taken: its effect, and its key if that effect is a range tombstone.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Place {
     ordinal: usize,
@@ -76,25 +78,27 @@ impl Piece {
             piece.events.encode(&event, previous.as_ref().filter(|_| options.prev_kv));
             true
         };
-        // A clear finds none of the rows that its own transaction has replaced by then.
-        let (mut replaced, mut cleared) = (BTreeSet::<Bytes>::new(), Vec::<Clear>::new());
+        // A range tombstone finds none of the rows that its own transaction has replaced by then.
+        let (mut replaced, mut cleared) = (BTreeSet::<Bytes>::new(), Vec::<RangeTombstone>::new());
         let effects: Vec<_> =
             Effects::of(entry).for_watchers().collect::<Result<_, _>>().map_err(failed)?;
         let mut effects = effects.into_iter().enumerate().peekable();
         while let Some((ordinal, effect)) = effects.next() {
             let (wanted, mut has_room) = ((ordinal >= from.ordinal).then_some(watched), true);
-            if let Some(clear) = effect.begun_clear() {
+            if let Some(range_tombstone) = effect.begun_range_tombstone() {
                 // The same delete lists the rows which its own transaction had put. They take their places among the others.
                 let is_its_own = |(_, it): &(_, Effect)| {
                     it.content.is_none()
-                        && (it.table != Table::Keys || clear.span().contains(&it.key))
+                        && (it.table != Table::Keys || range_tombstone.span().contains(&it.key))
                 };
                 let mut own: VecDeque<_> =
                     std::iter::from_fn(|| Some(effects.next_if(is_its_own)?.1)).collect();
                 let rest = Span::From(if ordinal == from.ordinal { &from.key } else { &[] });
-                if let Some(span) = wanted.and_then(|it| it.overlap(rest)?.overlap(clear.span())) {
+                if let Some(span) =
+                    wanted.and_then(|it| it.overlap(rest)?.overlap(range_tombstone.span()))
+                {
                     own.retain(|it| it.table == Table::Keys && span.contains(&it.key));
-                    scan_deleted((entry, &clear), state, span, |effect| {
+                    scan_deleted((entry, &range_tombstone), state, span, |effect| {
                         let is_gone = replaced.contains(&effect.key)
                             || cleared.iter().any(|it| it.span().contains(&effect.key));
                         let earlier = own.drain(..own.partition_point(|it| it.key < effect.key));
@@ -104,7 +108,7 @@ impl Piece {
                     })?;
                     has_room = has_room && own.into_iter().all(|it| offer(ordinal, it));
                 }
-                cleared.push(clear);
+                cleared.push(range_tombstone);
             } else if effect.table == Table::Keys {
                 replaced.insert(effect.key.clone());
                 let is_filtered = effect.content.is_some() && options.no_put;
@@ -128,9 +132,9 @@ fn bytes_of(Effect { key, content, previous, .. }: &Effect, options: Options) ->
         + previous.map_or(0, |it| key.len() + it.value().1)
 }
 
-/// Shows `visit` the deletion of each key in `span` by a clear of `entry`, for as long as it returns true.
+/// Shows `visit` the deletion of each key in `span` by a range tombstone of `entry`, for as long as it returns true.
 fn scan_deleted(
-    (entry, clear): (&Entry, &Clear),
+    (entry, range_tombstone): (&Entry, &RangeTombstone),
     state: &impl View,
     span: Span<'_>,
     mut visit: impl FnMut(Effect) -> bool,
@@ -139,7 +143,7 @@ fn scan_deleted(
         return Err(unread(Refusal::FutureRevision));
     }
     let scanned = Past::new(state, entry.index - 1).and_then(|past| {
-        past.scan_deleted_by(clear, span, |row| {
+        past.scan_deleted_by(range_tombstone, span, |row| {
             let deletion = remove_key(row, None).next().expect("the key's own effect comes first");
             Ok(visit(deletion))
         })

@@ -56,15 +56,15 @@ fn listed(model: &Serial, entry: &Entry, scope: &Scope, options: Options) -> Vec
 
 #[test]
 fn the_events_of_a_clear_are_one_response_however_many_pieces_they_take() {
-    check_clears_among(Requests::next);
+    check_range_tombstones_among(Requests::next);
 }
 
 #[test]
 fn the_end_of_a_large_lease_has_the_events_of_its_own_keys() {
-    check_clears_among(Requests::next_with_leases);
+    check_range_tombstones_among(Requests::next_with_leases);
 }
 
-fn check_clears_among(next: fn(&mut Requests, i64) -> Request) {
+fn check_range_tombstones_among(next: fn(&mut Requests, i64) -> Request) {
     let (mut twins, mut requests, mut long) = (Twins::default(), Requests::new(1), 0);
     for _ in 0..15_000 {
         _ = twins.run(&next(&mut requests, revision(twins.hiding.state.applied().index)));
@@ -86,7 +86,7 @@ fn check_clears_among(next: fn(&mut Requests, i64) -> Request) {
             fragment: rng.bool(),
         };
         let expected = listed(&twins.listing, twin, &scope, options);
-        if Effects::of(entry).flatten().all(|it| it.begun_clear().is_none()) {
+        if Effects::of(entry).flatten().all(|it| it.begun_range_tombstone().is_none()) {
             assert_eq!(listed(&twins.hiding, entry, &scope, options), expected);
             continue;
         }
@@ -123,12 +123,16 @@ fn without_the_history_the_end_of_a_lease_cancels_only_the_watchers_of_its_keys(
         log.submit(Op::Append(hiding.log.clone())).unwrap();
         log.run_until_idle();
         for (entry, twin) in hiding.log.iter().zip(&listing.log) {
-            let clear = Effects::of(entry).flatten().find_map(|it| it.begun_clear());
-            let Some(clear) = clear.filter(|it| it.emptied().is_none()) else { continue };
+            let range_tombstone =
+                Effects::of(entry).flatten().find_map(|it| it.begun_range_tombstone());
+            let Some(range_tombstone) = range_tombstone.filter(|it| it.emptied().is_none()) else {
+                continue;
+            };
             for (key, range_end) in [("a", ""), ("aa", "c"), ("b", ""), ("c", "d"), ("d", "\0")] {
                 let scope = Scope { key: Bytes::from(key), range_end: Bytes::from(range_end) };
                 let is_owed = !listed(&listing, twin, &scope, options).is_empty();
-                spared += usize::from(!is_owed && clear.span().overlap(scope.span()).is_some());
+                spared +=
+                    usize::from(!is_owed && range_tombstone.span().overlap(scope.span()).is_some());
                 cancelled += usize::from(is_owed);
                 let cleared = Piecemeal::cleared(entry, scope, options);
                 let (messages, _) =

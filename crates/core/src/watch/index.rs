@@ -150,7 +150,7 @@ impl ScopeIndex {
     /// Finds the groups of each key. It gives up if to look for the keys of each group is cheaper, as it is if a
     /// thousand ranges each have all of a thousand keys.
     fn look_up_keys(&self, changes: &Changes) -> Option<Vec<usize>> {
-        if self.groups.len() <= changes.events.len() || !changes.clears.is_empty() {
+        if self.groups.len() <= changes.events.len() || !changes.range_tombstones.is_empty() {
             return None;
         }
         let mut groups = Vec::new();

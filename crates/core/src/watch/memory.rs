@@ -55,8 +55,8 @@ impl Memory {
         if self.by_first.contains_key(&changes.first) {
             return;
         }
-        // The keys of a clear have no fingerprints, so no watcher may skip it.
-        if changes.clears.is_empty() {
+        // The keys of a range tombstone have no fingerprints, so no watcher may skip it.
+        if changes.range_tombstones.is_empty() {
             self.digests.add(changes.first, changes.last, &changes.fingerprints);
         }
         self.by_first.insert(changes.first, Arc::clone(changes));

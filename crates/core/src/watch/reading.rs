@@ -73,7 +73,7 @@ impl Wanted {
     /// Like [`Self::read`], given the first of the entries.
     pub fn read_from(self, entries: &[Entry]) -> Result<Read, Failure> {
         let mut events = Events::with_capacity(payload_bytes(entries) + 64 * entries.len());
-        let mut clears = Vec::new();
+        let mut range_tombstones = Vec::new();
         for entry in entries {
             if has_corrupt_effects(entry.kind, &entry.payload) {
                 return Err(unreadable(format!("entry {} fails its hashes", entry.index)));
@@ -81,7 +81,7 @@ impl Wanted {
             let mut begun = Vec::new();
             for effect in Effects::of(entry).for_watchers() {
                 let effect = effect.map_err(unreadable)?;
-                begun.extend(effect.begun_clear());
+                begun.extend(effect.begun_range_tombstone());
                 if let Some((event, previous)) = effect.into_event(entry.index) {
                     events.encode(&event, previous.as_ref());
                 }
@@ -89,12 +89,12 @@ impl Wanted {
             if !begun.is_empty() {
                 // Copied, or it would keep the whole read alive.
                 let payload = Bytes::copy_from_slice(&entry.payload);
-                clears.push((Entry { payload, ..*entry }, begun));
+                range_tombstones.push((Entry { payload, ..*entry }, begun));
             }
         }
         let last = self.from + entries.len() as u64 - 1;
         let mut changes = Changes::new(self.from, last, events);
-        changes.clears = clears;
+        changes.range_tombstones = range_tombstones;
         changes.policy_changed_at =
             entries.iter().rfind(|it| tidemark_kv::changes_policy(it)).map_or(0, |it| it.index.0);
         Ok(Read::Changes(Arc::new(changes)))

@@ -8,7 +8,7 @@
 //! A watcher with no such key is owed no event, and goes on. The search reads the log as far as the end of the sweep.
 
 use bytes::Bytes;
-use tidemark_kv::{Clear, Effects, Previous, Span, Table, View, has_unswept_key};
+use tidemark_kv::{Effects, Previous, RangeTombstone, Span, Table, View, has_unswept_key};
 use tidemark_log::{Entry, Error, Index, Reader};
 
 use super::cleared::unread;
@@ -29,9 +29,9 @@ pub(super) enum Finding {
 
 /// A search for one watcher.
 pub(super) struct SweepSearch {
-    /// The entry that ended the lease, the clear that it began, and the key of that clear's row.
+    /// The entry that ended the lease, the range tombstone that it began, and the key of that range tombstone's row.
     hidden_at: Index,
-    clear: Clear,
+    range_tombstone: RangeTombstone,
     name: Bytes,
     /// No entry up to this one names a watched key of the lease.
     searched: Index,
@@ -45,12 +45,13 @@ pub(super) struct SweepSearch {
 impl SweepSearch {
     /// Returns `None` unless `entry` ends a large lease. Such an entry has no other event.
     pub fn after(entry: &Entry) -> Option<Self> {
-        let (clear, name) =
-            Effects::of(entry).flatten().find_map(|it| Some((it.begun_clear()?, it.key)))?;
-        let is_of_lease = clear.emptied().is_none();
+        let (range_tombstone, name) = Effects::of(entry)
+            .flatten()
+            .find_map(|it| Some((it.begun_range_tombstone()?, it.key)))?;
+        let is_of_lease = range_tombstone.emptied().is_none();
         is_of_lease.then_some(Self {
             hidden_at: entry.index,
-            clear,
+            range_tombstone,
             name,
             searched: entry.index,
             has_no_key: false,
@@ -88,7 +89,7 @@ impl SweepSearch {
             self.old_bytes = if log.is_old(from) { bytes } else { 0 };
             for effect in entries.iter().flat_map(Effects::of) {
                 let effect = effect.map_err(failed)?;
-                if effect.table == Table::Clears
+                if effect.table == Table::RangeTombstones
                     && effect.key == self.name
                     && effect.content.is_none()
                 {
@@ -107,7 +108,9 @@ impl SweepSearch {
         if self.searched < applied {
             return Ok(Finding::Unfinished);
         }
-        if has_unswept_key(state, (&self.clear, self.hidden_at), watched).map_err(unread)? {
+        if has_unswept_key(state, (&self.range_tombstone, self.hidden_at), watched)
+            .map_err(unread)?
+        {
             return Ok(Finding::MayHaveKey);
         }
         self.has_no_key = true;

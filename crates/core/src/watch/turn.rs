@@ -77,8 +77,8 @@ pub(super) enum Source {
 
 /// Where the pieces of one revision come from.
 enum Origin {
-    /// An entry that begins a clear, and the keys that are watched.
-    Clear(Entry, Scope),
+    /// An entry that begins a range tombstone, and the keys that are watched.
+    RangeTombstone(Entry, Scope),
     /// Events that lack only their long previous values.
     Listed(Events),
 }
@@ -108,7 +108,7 @@ impl Piecemeal {
     pub fn cleared(entry: &Entry, scope: Scope, options: Options) -> Self {
         // Copied, or it would keep a whole read of the log alive.
         let entry = Entry { payload: Bytes::copy_from_slice(&entry.payload), ..*entry };
-        Self::new(entry.index, Origin::Clear(entry, scope), options)
+        Self::new(entry.index, Origin::RangeTombstone(entry, scope), options)
     }
 
     pub fn listed(mut events: Events, options: Options) -> Self {
@@ -134,7 +134,7 @@ impl Piecemeal {
         room_bytes: &mut usize,
     ) -> Result<Sent, Unserved> {
         let piece = match &self.origin {
-            Origin::Clear(entry, scope) => {
+            Origin::RangeTombstone(entry, scope) => {
                 let wanted = (scope.span(), self.options);
                 match Piece::read((entry, &self.place), wanted, values.state, PIECE_BYTES) {
                     Err(expired @ Unserved::Before(_)) if self.measured == Some(0) => {

@@ -168,7 +168,7 @@ impl Batch {
             Self::Forwarded(writes) => Origin::Peer(writes.sender.clone(), writes.id_of(number)),
             Self::Calls(calls, _) => match &calls[number].origin {
                 Origin::Client(handle) => Origin::Client(*handle),
-                Origin::Leader(chore) => Origin::Leader(*chore),
+                Origin::Leader(background_task) => Origin::Leader(*background_task),
                 Origin::Peer(name, id) => Origin::Peer(name.clone(), *id),
             },
         }

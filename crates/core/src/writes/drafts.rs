@@ -40,7 +40,7 @@ impl Drafting {
     }
 
     /// Whether the leader makes this write for itself.
-    pub fn is_chore(&self) -> bool {
+    pub fn is_background_task(&self) -> bool {
         matches!(self.call.origin, Origin::Leader(_))
     }
 

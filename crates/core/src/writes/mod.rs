@@ -276,8 +276,8 @@ impl Writes {
     }
 
     /// The last entry of this term that hides rows, or zero.
-    pub fn last_clear(&self) -> Index {
-        self.sequencer.as_ref().map_or(Index(0), Sequencer::last_clear)
+    pub fn last_range_tombstone(&self) -> Index {
+        self.sequencer.as_ref().map_or(Index(0), Sequencer::last_range_tombstone)
     }
 
     pub fn set_context(&mut self, context: Context) {
@@ -460,6 +460,10 @@ impl Writes {
     /// The deadline of the oldest ordinary write in the queue.
     pub fn first_deadline(&self) -> Option<u64> {
         self.queue.first_deadline()
+    }
+
+    pub fn has_queued(&self) -> bool {
+        self.queue.first_deadline().or(self.urgent.first_deadline()).is_some()
     }
 
     /// Removes the oldest ordinary write from the queue if its time is up.

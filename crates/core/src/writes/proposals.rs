@@ -96,7 +96,7 @@ impl Waiting {
 
 /// What is kept of a proposed call.
 enum Proposer {
-    /// This node's client or chore has made the write, so it must be able to send it again.
+    /// This node's client or background task has made the write, so it must be able to send it again.
     Client(Call),
     /// The node of this name holds the write under this id.
     Peer(Name, u64),

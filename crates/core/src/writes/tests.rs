@@ -53,8 +53,8 @@ impl Keys for HalfCold {
         self.0.scan(table, span, visit)
     }
 
-    fn clears(&self) -> &tidemark_kv::Clears {
-        self.0.clears()
+    fn range_tombstones(&self) -> &tidemark_kv::RangeTombstones {
+        self.0.range_tombstones()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

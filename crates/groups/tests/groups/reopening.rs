@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use tidemark_log::FaultDisk;
-use tidemark_log_groups::{Error, Groups, Index, Verdict};
+use tidemark_log_groups::{Error, Group, Groups, Index, Verdict};
 
 use crate::promises::{append, open_gated};
 use crate::rig::{self, STREAM, VOTES, entry, group, machine, open, vote};
@@ -100,9 +100,7 @@ fn second_loss_after_an_interrupted_open_lowers_no_mark() {
     }
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a full disk blocks the trim")]
 fn group_can_trim_on_a_full_disk() {
     let (disk, mut config) = (machine(1), rig::config());
     config.log.full_disk_wait = Duration::ZERO;
@@ -134,4 +132,40 @@ fn group_can_trim_on_a_full_disk() {
     let found = log.examine_group(1).unwrap();
     assert!(found.verdict == Verdict::Clean && found.terms.last().index >= Index(last));
     outcome.expect("a full disk blocks the trim");
+}
+
+#[test]
+fn a_full_disk_refuses_entries_until_a_trim_has_made_room_and_does_so_each_time() {
+    let (disk, mut config, mut last) = (machine(1), rig::config(), 0);
+    config.log.full_disk_wait = Duration::ZERO;
+    disk.set_capacity(Some(1 << 20));
+    let append = |group: &Group, index| {
+        group.append(vec![entry(1, index, 1, 3000)]).and_then(|it| group.durable(it).wait())
+    };
+    for _ in 0..3 {
+        let log = rig::open_with(&disk, config.clone()).unwrap();
+        let (busy, before) = (group(&log, 1), last);
+        while append(&busy, last + 1).is_ok() {
+            last += 1;
+        }
+        assert!(last > before + 50, "only {} entries fitted", last - before);
+        drop((busy, log));
+        disk.power_loss();
+
+        // The host restarts once in vain.
+        drop(group(&rig::open_with(&disk, config.clone()).unwrap(), 1));
+        let log = rig::open_with(&disk, config.clone()).unwrap();
+        let busy = group(&log, 1);
+        assert!(busy.last().index >= Index(last));
+        last = busy.last().index.0;
+        assert!(matches!(append(&busy, last + 1), Err(Error::Full { .. })));
+        busy.truncate_prefix(Index(last)).unwrap();
+        // Segments are deleted in the background.
+        let has_room = |_| {
+            std::thread::sleep(Duration::from_millis(10));
+            append(&busy, last + 1).is_ok()
+        };
+        assert!((0..3000).any(has_room), "the trim made no room");
+        last += 1;
+    }
 }

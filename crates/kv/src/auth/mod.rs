@@ -23,5 +23,5 @@ pub use self::policy::{Holder, Policy};
 pub use self::principal::Principal;
 pub use self::rights::Use;
 pub use self::rows::{ROOT, locked_row};
-pub use self::standbys::{Admitted, Standbys};
+pub use self::standbys::{Admitted, ReservedKey, Standbys};
 pub use self::token::Token;

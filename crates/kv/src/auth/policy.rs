@@ -105,7 +105,7 @@ impl Policy {
     }
 
     /// The standbys that root has admitted.
-    pub fn standbys(&self) -> &Standbys {
+    pub fn standbys(&self) -> &Arc<Standbys> {
         &self.0.standbys
     }
 

@@ -1,7 +1,7 @@
-//! The commands that remove the rows which a [clear](Clear) hides.
+//! The commands that remove the rows which a [range tombstone](RangeTombstone) hides.
 //!
-//! A *round* [finds](FindHidden) the next hidden rows of the oldest clear, [sweeps](Sweep) them in batches, and then
-//! [notes](NoteSwept) how far it has come. No later entry can add to the rows that a clear hides, so what any view finds is
+//! A *round* [finds](FindHidden) the next hidden rows of the oldest range tombstone, [sweeps](Sweep) them in batches, and then
+//! [notes](NoteSwept) how far it has come. No later entry can add to the rows that a range tombstone hides, so what any view finds is
 //! enough. Each row is judged again when it is swept.
 
 use bytes::Bytes;
@@ -12,9 +12,9 @@ use tidemark_mutant::mutant;
 use super::kind::{Access, Kind, Rows};
 use crate::refusal::Refusal;
 use crate::rows::attachments::OfLease;
-use crate::rows::clears::Clear;
 use crate::rows::effect::remove_key;
 use crate::rows::keys::{Keys, Row, scan_while};
+use crate::rows::range_tombstones::RangeTombstone;
 use crate::rows::span::Span;
 use crate::rows::table::Table;
 
@@ -23,11 +23,11 @@ const VISITED_ROWS_MAX: usize = 16_384;
 const FOUND_BYTES_MAX: usize = 96 << 10;
 /// What a key takes in [`Hidden`] besides its own bytes.
 const KEY_OVERHEAD_BYTES: usize = 4;
-/// The row of [`Table::Settings`] that holds the [`Ended`] clears.
+/// The row of [`Table::Settings`] that holds the [`Ended`] range tombstones.
 const ENDED_KEY: &[u8] = b"ended-clears";
 const ENDED_BYTES_MAX: usize = if cfg!(test) { 40 } else { 8 << 10 };
 
-/// Finds the next rows that the oldest clear hides.
+/// Finds the next rows that the oldest range tombstone hides.
 #[derive(Clone, PartialEq, Message)]
 pub struct FindHidden {
     /// The most keys that are wanted.
@@ -41,12 +41,12 @@ pub struct Hidden {
     /// The keys of those rows.
     #[prost(bytes = "bytes", repeated, tag = "2")]
     pub keys: Vec<Bytes>,
-    /// What to send once all of them have been swept. It is absent if no clear is open.
+    /// What to send once all of them have been swept. It is absent if no range tombstone is open.
     #[prost(message, optional, tag = "3")]
     pub note: Option<NoteSwept>,
-    /// How many clears are open.
+    /// How many range tombstones are open.
     #[prost(uint32, tag = "4")]
-    pub clears: u32,
+    pub range_tombstones: u32,
 }
 
 impl Kind for FindHidden {
@@ -59,8 +59,10 @@ impl Kind for FindHidden {
     }
 
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Hidden, Refusal> {
-        let clears = rows.before.clears();
-        let Some((name, clear)) = clears.iter().min_by_key(|(_, clear)| clear.hidden_at) else {
+        let range_tombstones = rows.before.range_tombstones();
+        let Some((name, range_tombstone)) =
+            range_tombstones.iter().min_by_key(|(_, range_tombstone)| range_tombstone.hidden_at)
+        else {
             return Ok(Hidden::default());
         };
         let (mut keys, mut next, mut visited, mut bytes) = (Vec::new(), None, 0, 0);
@@ -73,19 +75,20 @@ impl Kind for FindHidden {
                 return Ok(false);
             }
             visited += 1;
-            if row.meta.value_id().index.0 < clear.hidden_at {
+            if row.meta.value_id().index.0 < range_tombstone.hidden_at {
                 bytes += row.key.len() + KEY_OVERHEAD_BYTES;
                 keys.push(Bytes::copy_from_slice(row.key));
             }
             Ok(true)
         };
-        let unswept = (Table::Keys, clear.unswept());
-        match clear.lease {
+        let unswept = (Table::Keys, range_tombstone.unswept());
+        match range_tombstone.lease {
             Some(lease) => scan_while(&OfLease { keys: rows.before, lease }, unswept, visit)?,
             None => scan_while(rows.before, unswept, visit)?,
         };
-        let note = Some(NoteSwept { name: name.clone(), hidden_at: clear.hidden_at, next });
-        Ok(Hidden { keys, note, clears: clears.iter().count() as u32 })
+        let note =
+            Some(NoteSwept { name: name.clone(), hidden_at: range_tombstone.hidden_at, next });
+        Ok(Hidden { keys, note, range_tombstones: range_tombstones.iter().count() as u32 })
     }
 }
 
@@ -110,10 +113,10 @@ impl Kind for Sweep {
     ///
     /// The leader finds a hidden slot, and a claim of that slot is sequenced before the sweep. The new booking would be lost.
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<(), Refusal> {
-        let clears = rows.before.clears();
+        let range_tombstones = rows.before.range_tombstones();
         for key in &self.keys {
             rows.before.scan(Table::Keys, Span::Key(key), &mut |row| {
-                let hidden_at = row.hidden_at(clears);
+                let hidden_at = row.hidden_at(range_tombstones);
                 mutant!(SweepLaterPuts => if hidden_at.is_none() {
                     rows.effects.extend(remove_key(row, Some(rows.at)));
                 });
@@ -127,7 +130,7 @@ impl Kind for Sweep {
     }
 }
 
-/// Records how far a clear has been swept, or ends it. Any leader goes on from there.
+/// Records how far a range tombstone has been swept, or ends it. Any leader goes on from there.
 #[derive(Clone, PartialEq, Message)]
 pub struct NoteSwept {
     /// The key of its row.
@@ -146,31 +149,42 @@ impl Kind for NoteSwept {
     type Reply = ();
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
-        vec![(Table::Clears, Span::Key(&self.name)), (Table::Settings, Span::Key(ENDED_KEY))]
+        vec![
+            (Table::RangeTombstones, Span::Key(&self.name)),
+            (Table::Settings, Span::Key(ENDED_KEY)),
+        ]
     }
 
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<(), Refusal> {
-        let Some(value) = rows.before.find_value(Table::Clears, &self.name)? else { return Ok(()) };
-        let clear = Clear::decode(value).map_err(|_| Refusal::StateUnreadable)?;
-        let clear = Clear { hidden_at: self.hidden_at, ..clear };
+        let Some(value) = rows.before.find_value(Table::RangeTombstones, &self.name)? else {
+            return Ok(());
+        };
+        let range_tombstone =
+            RangeTombstone::decode(value).map_err(|_| Refusal::StateUnreadable)?;
+        let range_tombstone = RangeTombstone { hidden_at: self.hidden_at, ..range_tombstone };
         if let Some(swept_to) = self.next.clone() {
-            let value = Clear { swept_to, ..clear }.encode_to_vec();
-            rows.set(Table::Clears, self.name.clone(), value.into());
+            let value = RangeTombstone { swept_to, ..range_tombstone }.encode_to_vec();
+            rows.set(Table::RangeTombstones, self.name.clone(), value.into());
             return Ok(());
         }
         let mut ended = Ended::of(rows.before)?;
-        ended.add(Clear { swept_to: Bytes::new(), ended_at: rows.at.0, lease: None, ..clear });
-        rows.remove(Table::Clears, self.name.clone());
+        ended.add(RangeTombstone {
+            swept_to: Bytes::new(),
+            ended_at: rows.at.0,
+            lease: None,
+            ..range_tombstone
+        });
+        rows.remove(Table::RangeTombstones, self.name.clone());
         rows.set(Table::Settings, ENDED_KEY.into(), ended.encode_to_vec().into());
         Ok(())
     }
 }
 
-/// The clears that have ended, oldest first. They say where and when the stored counts included hidden rows.
+/// The range tombstones that have ended, oldest first. They say where and when the stored counts included hidden rows.
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Ended {
     #[prost(message, repeated, tag = "1")]
-    pub clears: Vec<Clear>,
+    pub range_tombstones: Vec<RangeTombstone>,
 }
 
 impl Ended {
@@ -180,10 +194,10 @@ impl Ended {
     }
 
     /// To make room, the oldest two become one that covers the keys and the times of both.
-    fn add(&mut self, clear: Clear) {
-        self.clears.push(clear);
-        while self.clears.len() > 1 && self.encoded_len() > ENDED_BYTES_MAX {
-            let (oldest, next) = (self.clears.remove(0), &mut self.clears[0]);
+    fn add(&mut self, range_tombstone: RangeTombstone) {
+        self.range_tombstones.push(range_tombstone);
+        while self.range_tombstones.len() > 1 && self.encoded_len() > ENDED_BYTES_MAX {
+            let (oldest, next) = (self.range_tombstones.remove(0), &mut self.range_tombstones[0]);
             if next.span().end().is_some_and(|end| oldest.span().end().is_none_or(|it| it > end)) {
                 next.range_end = oldest.range_end;
             }

@@ -94,7 +94,7 @@ impl Effects {
     }
 
     /// The changes to the clients' keys as etcd's Watch shows them, without `prev_kv`. The keys that a
-    /// [clear](Effect::begun_clear) hides are not among them: those are in the state before the entry.
+    /// [range tombstone](Effect::begun_range_tombstone) hides are not among them: those are in the state before the entry.
     pub fn events(self) -> impl Iterator<Item = Result<Event, UnreadableEffects>> {
         self.events_and_previous().map(|event| event.map(|(event, _)| event))
     }

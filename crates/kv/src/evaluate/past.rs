@@ -27,8 +27,8 @@ use crate::rows::budget::{ByteBudget, ROW_OVERHEAD_BYTES};
 use crate::rows::metered::Metered;
 use crate::rows::visible::{Visible, count_around};
 use crate::{
-    Clear, Clears, Cost, History, Keys, Meta, Meter, Previous, Refusal, Row, Span, Table, Undo,
-    View, Visitor, is_long, revision, scan_while,
+    Cost, History, Keys, Meta, Meter, Previous, RangeTombstone, RangeTombstones, Refusal, Row,
+    Span, Table, Undo, View, Visitor, is_long, revision, scan_while,
 };
 
 /// A scan takes the present rows in *windows*, each of which ends after so many undo records.
@@ -114,8 +114,8 @@ pub struct Past<'a, V> {
     present: &'a V,
     history: &'a dyn History,
     at: Index,
-    /// Those of the present clears that had begun by then.
-    clears: Clears,
+    /// Those of the present range tombstones that had begun by then.
+    range_tombstones: RangeTombstones,
     /// A scan shows only the keys of this lease, if there is one.
     lease: Option<i64>,
 }
@@ -127,27 +127,27 @@ impl<'a, V: View> Past<'a, V> {
     /// show the slot as free.
     pub fn new(present: &'a V, at: Index) -> Result<Self, Refusal> {
         let history = present.history().ok_or(Refusal::BelowFloor)?;
-        let clears = present.clears().only(|clear| {
+        let range_tombstones = present.range_tombstones().only(|range_tombstone| {
             mutant!(HideRowsInThePast => return true);
-            clear.hidden_at <= at.0
+            range_tombstone.hidden_at <= at.0
         });
-        mutant!(ReadBelowFloor => return Ok(Self { present, history, at, clears, lease: None }));
+        mutant!(ReadBelowFloor => return Ok(Self { present, history, at, range_tombstones, lease: None }));
         if at < history.floor() {
             return Err(Refusal::BelowFloor);
         }
-        Ok(Self { present, history, at, clears, lease: None })
+        Ok(Self { present, history, at, range_tombstones, lease: None })
     }
 
-    /// Shows `visit` each row in `span` that `clear` has deleted, for as long as it returns true. This must be the past
-    /// just before that clear.
+    /// Shows `visit` each row in `span` that `range_tombstone` has deleted, for as long as it returns true. This must be the past
+    /// just before that range tombstone.
     pub fn scan_deleted_by(
         self,
-        clear: &Clear,
+        range_tombstone: &RangeTombstone,
         span: Span<'_>,
         visit: impl FnMut(Row<'_>) -> Result<bool, Refusal>,
     ) -> Result<(), Refusal> {
-        let Some(span) = span.overlap(clear.span()) else { return Ok(()) };
-        let keys = Self { lease: clear.lease, ..self };
+        let Some(span) = span.overlap(range_tombstone.span()) else { return Ok(()) };
+        let keys = Self { lease: range_tombstone.lease, ..self };
         scan_while(&Visible::of(&keys), (Table::Keys, span), visit).map(drop)
     }
 
@@ -188,7 +188,7 @@ impl<'a, V: View> Past<'a, V> {
     fn show(&self, undo: &Undo, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
         match &undo.previous {
             Previous::Whole { meta, .. } if self.lease.is_some_and(|it| it != meta.lease) => Ok(()),
-            // A row that a clear has hidden is always described.
+            // A row that a range tombstone has hidden is always described.
             Previous::Abridged(..) if self.lease.is_some() => Ok(()),
             Previous::Whole { meta, short_value, .. } => {
                 let value = (!is_long(meta.value_len)).then_some(&short_value[..]);
@@ -249,18 +249,20 @@ impl<V: View> Keys for Past<'_, V> {
     /// A voyage is deleted at 10 and swept at 12. A page at revision 11 would be empty, and count all its bookings.
     fn count_charging(&self, span: Span<'_>, meter: &Meter<'_>) -> Result<Option<u64>, Refusal> {
         mutant!(CountRowsHiddenThen => return self.history.count_at(span, self.at, meter));
-        let ended = Ended::of(self.present)?.clears;
+        let ended = Ended::of(self.present)?.range_tombstones;
         let ended = ended.iter().filter(|it| (it.hidden_at..it.ended_at).contains(&self.at.0));
         count_around(
             span,
-            ended.chain(self.clears.iter().map(|(_, clear)| clear)).map(Clear::span),
+            ended
+                .chain(self.range_tombstones.iter().map(|(_, range_tombstone)| range_tombstone))
+                .map(RangeTombstone::span),
             |span| self.history.count_at(span, self.at, meter),
             |span, visit| Metered { keys: self, meter }.scan(Table::Keys, span, visit),
         )
     }
 
-    fn clears(&self) -> &Clears {
-        &self.clears
+    fn range_tombstones(&self) -> &RangeTombstones {
+        &self.range_tombstones
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

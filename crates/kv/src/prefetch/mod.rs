@@ -33,8 +33,8 @@ use crate::rows::attachments::{Named, attached_key};
 use crate::rows::budget::{ByteBudget, RESPONSE_BYTES_MAX, ROW_OVERHEAD_BYTES};
 use crate::rows::metered::Metered;
 use crate::{
-    Clears, Cost, Keys, Meta, Meter, OnMiss, RecordStart, Refusal, Request, Row, Source, Span,
-    Table, View, Visitor,
+    Cost, Keys, Meta, Meter, OnMiss, RangeTombstones, RecordStart, Refusal, Request, Row, Source,
+    Span, Table, View, Visitor,
 };
 
 /// Bounds the keys that one write may touch, and so the memory that its draft takes.
@@ -218,7 +218,7 @@ fn fetch_needed(
     meter: &Meter<'_>,
 ) -> Result<(), Refusal> {
     let keys = Metered { keys: view, meter };
-    rows.clears = view.clears().clone();
+    rows.range_tombstones = view.range_tombstones().clone();
     let values = needs.fetch(&keys, rows)?;
     if needs.keeps_leases() {
         needs.of_kept_leases(rows).fetch(&keys, rows)?;
@@ -313,8 +313,8 @@ impl<V: Keys> Keys for Loading<'_, V> {
         self.rows.scan(table, span, visit)
     }
 
-    fn clears(&self) -> &Clears {
-        self.rows.clears()
+    fn range_tombstones(&self) -> &RangeTombstones {
+        self.rows.range_tombstones()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {
@@ -497,7 +497,8 @@ impl<'a> Needs<'a> {
         let mut previous_budget = ByteBudget::new(PREVIOUS_BYTES_MAX);
         for (table, span, used) in self.uses() {
             view.scan(table, span, &mut |row| {
-                let is_hidden = table == Table::Keys && row.hidden_at(view.clears()).is_some();
+                let is_hidden =
+                    table == Table::Keys && row.hidden_at(view.range_tombstones()).is_some();
                 // Only a write to a single key replaces a hidden row, and nothing reads one.
                 if is_hidden && !(used.replaces && matches!(span, Span::Key(_))) {
                     return Ok(());

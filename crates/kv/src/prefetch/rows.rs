@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::evaluate::past::PastAnswers;
-use crate::{Clears, Keys, Meta, Refusal, Row, Span, Table, Visitor};
+use crate::{Keys, Meta, RangeTombstones, Refusal, Row, Span, Table, Visitor};
 
 /// The memory of one write's rows is used for another's if it is no larger than this.
 const REUSED_BYTES_MAX: usize = 2 << 10;
@@ -37,13 +37,13 @@ fn part<'a>(bytes: &'a [u8], range: &Range<u32>) -> &'a [u8] {
 }
 
 /// Every row of every span that the request names, in the order of their tables and keys, the
-/// answers to its past ranges, and the view's clears.
+/// answers to its past ranges, and the view's range tombstones.
 #[derive(Debug, Default)]
 pub(crate) struct Rows {
     list: Vec<Fetched>,
     bytes: Vec<u8>,
     pub(super) past: PastAnswers,
-    pub(super) clears: Clears,
+    pub(super) range_tombstones: RangeTombstones,
 }
 
 impl Rows {
@@ -121,8 +121,8 @@ impl Keys for Rows {
         })
     }
 
-    fn clears(&self) -> &Clears {
-        &self.clears
+    fn range_tombstones(&self) -> &RangeTombstones {
+        &self.range_tombstones
     }
 
     /// A value that was left out is used only if other writes have changed the request's course.

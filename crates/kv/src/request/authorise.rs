@@ -79,8 +79,8 @@ impl Verdict {
 
 /// The attachments and the leases of the view that a verdict is known to rest on. Later entries can be laid over them.
 impl Keys for Verdict {
-    fn clears(&self) -> &crate::Clears {
-        crate::Clears::NONE
+    fn range_tombstones(&self) -> &crate::RangeTombstones {
+        crate::RangeTombstones::NONE
     }
 
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
@@ -216,7 +216,7 @@ fn first_forbidden(
         let end = end.as_deref().or(all.end());
         let rest = end.map_or(Span::From(&start), |end| Span::Between(&start, end));
         scan_while(keys, (Table::Attachments, rest), |row| {
-            if is_of_hidden_key(row, keys.clears()) {
+            if is_of_hidden_key(row, keys.range_tombstones()) {
                 return Ok(true);
             }
             let attachment = row.key;

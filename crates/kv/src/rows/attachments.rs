@@ -4,9 +4,9 @@ use bytes::Bytes;
 use tidemark_log::Index;
 
 use crate::refusal::Refusal;
-use crate::rows::clears::{Clear, Clears};
 use crate::rows::effect::Effect;
 use crate::rows::keys::{Keys, Meta, Row, ValueId, Visitor, scan_while};
+use crate::rows::range_tombstones::{RangeTombstone, RangeTombstones};
 use crate::rows::span::Span;
 use crate::rows::table::{Table, attachment_key};
 
@@ -32,22 +32,23 @@ pub(crate) fn attached_key(attachment: &[u8]) -> &[u8] {
 /// Whether an attachment is that of a hidden row, and so is left to the sweep. It may outlast its lease.
 ///
 /// Every put of a key writes its attachment too, so the two are of one age.
-pub(crate) fn is_of_hidden_key(attachment: Row<'_>, clears: &Clears) -> bool {
+pub(crate) fn is_of_hidden_key(attachment: Row<'_>, range_tombstones: &RangeTombstones) -> bool {
     let lease = attachment.key.first_chunk().copied().map_or(0, i64::from_be_bytes);
-    clears
+    range_tombstones
         .hidden_at(attached_key(attachment.key), attachment.meta.value_id().index, lease)
         .is_some()
 }
 
-/// Whether a row in `span` is still hidden by the entry `hidden_at`, which ended a lease with this clear.
+/// Whether a row in `span` is still hidden by the entry `hidden_at`, which ended a lease with this range tombstone.
 pub fn has_unswept_key(
     keys: &impl Keys,
-    (clear, hidden_at): (&Clear, Index),
+    (range_tombstone, hidden_at): (&RangeTombstone, Index),
     span: Span<'_>,
 ) -> Result<bool, Refusal> {
-    let of_lease = OfLease { keys, lease: clear.lease.expect("the clear is that of a lease") };
+    let of_lease =
+        OfLease { keys, lease: range_tombstone.lease.expect("the clear is that of a lease") };
     let has_none = scan_while(&of_lease, (Table::Keys, span), |row| {
-        Ok(row.hidden_at(keys.clears()) != Some(hidden_at))
+        Ok(row.hidden_at(keys.range_tombstones()) != Some(hidden_at))
     })?;
     Ok(!has_none)
 }
@@ -78,8 +79,8 @@ impl<K: Keys> Keys for OfLease<'_, K> {
         keys.scan(Table::Attachments, attachments, &mut |row| show(attached_key(row.key)))
     }
 
-    fn clears(&self) -> &Clears {
-        self.keys.clears()
+    fn range_tombstones(&self) -> &RangeTombstones {
+        self.keys.range_tombstones()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

@@ -7,8 +7,8 @@ use tidemark_etcd::pb::event::EventType;
 use tidemark_etcd::pb::{Event, KeyValue};
 use tidemark_log::Index;
 
-use crate::rows::clears::Clear;
 use crate::rows::keys::{Meta, Row, ValueId, is_long, revision};
+use crate::rows::range_tombstones::RangeTombstone;
 use crate::rows::table::{Table, attachment_key};
 
 /// The change to one row. `B` is how it holds bytes.
@@ -25,9 +25,9 @@ pub struct Effect<B = Bytes> {
 }
 
 impl<B: AsRef<[u8]>> Effect<B> {
-    /// The clear that it begins, if it is that of a large delete.
-    pub fn begun_clear(&self) -> Option<Clear> {
-        Clear::begun_by(self.table, self.content.as_ref()?.1.as_ref())
+    /// The range tombstone that it begins, if it is that of a large delete.
+    pub fn begun_range_tombstone(&self) -> Option<RangeTombstone> {
+        RangeTombstone::begun_by(self.table, self.content.as_ref()?.1.as_ref())
     }
 
     /// Whether it only removes a row that was hidden already.

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use tidemark_mutant::mutant;
 
-use crate::{Clear, Effect, Span, Table};
+use crate::{Effect, RangeTombstone, Span, Table};
 
 /// The union of some spans.
 #[derive(Debug, Default, PartialEq)]
@@ -111,10 +111,11 @@ pub(crate) struct Footprint {
 
 impl Footprint {
     pub fn of(effects: &[Effect<&[u8]>]) -> Self {
-        let clears: Vec<_> = effects.iter().filter_map(Effect::begun_clear).collect();
+        let range_tombstones: Vec<_> =
+            effects.iter().filter_map(Effect::begun_range_tombstone).collect();
         Self {
             listed: SortedKeys::new(effects.iter().map(|effect| (effect.table, effect.key))),
-            hidden: clears.iter().map(Clear::span).collect(),
+            hidden: range_tombstones.iter().map(RangeTombstone::span).collect(),
         }
     }
 
@@ -124,7 +125,7 @@ impl Footprint {
 
     /// Whether the entry may matter to a request that names this span. Any attachment may lead to a hidden key.
     pub fn overlaps(&self, (table, span): (Table, Span<'_>)) -> bool {
-        mutant!(EvaluatePastClear => return self.listed.overlaps((table, span)));
+        mutant!(EvaluatePastRangeTombstone => return self.listed.overlaps((table, span)));
         self.listed.overlaps((table, span))
             || (table == Table::Keys && self.hidden.overlaps(span))
             || (table == Table::Attachments && self.hides_rows())

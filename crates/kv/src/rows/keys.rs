@@ -5,7 +5,7 @@ use tidemark_etcd::pb::KeyValue;
 use tidemark_log::Index;
 use twox_hash::XxHash3_64;
 
-use crate::{Clears, Cost, Meter, Refusal, Span, Table};
+use crate::{Cost, Meter, RangeTombstones, Refusal, Span, Table};
 
 /// Whether a key or a value of this length is *long*. This is a part of the stored formats.
 ///
@@ -108,8 +108,8 @@ impl<'a> Row<'a> {
     }
 
     /// The entry of the large delete that has hidden this row of [`Table::Keys`], if one has.
-    pub fn hidden_at(&self, clears: &Clears) -> Option<Index> {
-        clears.hidden_at(self.key, self.meta.value_id().index, self.meta.lease)
+    pub fn hidden_at(&self, range_tombstones: &RangeTombstones) -> Option<Index> {
+        range_tombstones.hidden_at(self.key, self.meta.value_id().index, self.meta.lease)
     }
 
     /// The value of this row of `keys`.
@@ -130,8 +130,8 @@ pub trait Keys {
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal>;
 
     /// The large deletes that hide some of these rows. Scans and counts include such rows, unless they go through
-    /// [`Visible`](crate::Visible). The clears may lag behind the sweeps, whose rows are gone anyway.
-    fn clears(&self) -> &Clears;
+    /// [`Visible`](crate::Visible). The range tombstones may lag behind the sweeps, whose rows are gone anyway.
+    fn range_tombstones(&self) -> &RangeTombstones;
 
     /// Like [`Self::scan`], and charges `meter` for the work that `visit` does not see, such as
     /// stepping over tombstones.
@@ -207,8 +207,8 @@ impl<K: Keys> Keys for &K {
         K::scan_charging_skips(self, table, span, meter, visit)
     }
 
-    fn clears(&self) -> &Clears {
-        K::clears(self)
+    fn range_tombstones(&self) -> &RangeTombstones {
+        K::range_tombstones(self)
     }
 
     fn count(&self, span: Span<'_>) -> Result<Option<u64>, Refusal> {

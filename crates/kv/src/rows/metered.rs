@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::rows::budget::ROW_OVERHEAD_BYTES;
-use crate::{Clears, Keys, Meta, Meter, Refusal, Span, Table, Visitor};
+use crate::{Keys, Meta, Meter, RangeTombstones, Refusal, Span, Table, Visitor};
 
 /// Keys whose every use is charged to a meter.
 pub(crate) struct Metered<'a, K> {
@@ -25,8 +25,8 @@ impl<K: Keys> Keys for Metered<'_, K> {
         self.keys.count_charging(span, self.meter)
     }
 
-    fn clears(&self) -> &Clears {
-        self.keys.clears()
+    fn range_tombstones(&self) -> &RangeTombstones {
+        self.keys.range_tombstones()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

@@ -2,12 +2,12 @@
 
 pub(crate) mod attachments;
 pub(crate) mod budget;
-pub(crate) mod clears;
 pub(crate) mod effect;
 pub(crate) mod key_set;
 pub(crate) mod keys;
 pub(crate) mod meter;
 pub(crate) mod metered;
+pub(crate) mod range_tombstones;
 pub(crate) mod span;
 pub(crate) mod table;
 pub(crate) mod visible;

@@ -14,7 +14,7 @@ pub enum Table {
     /// One empty row for each key that has a lease. See [`attachment_key`].
     Attachments = 2,
     /// The large deletes whose keys are hidden, and have yet to be removed.
-    Clears = 3,
+    RangeTombstones = 3,
     /// Users, roles and permissions.
     Auth = 4,
     /// Single values that hold for the whole cluster.
@@ -29,7 +29,7 @@ impl Table {
         Self::Keys,
         Self::Leases,
         Self::Attachments,
-        Self::Clears,
+        Self::RangeTombstones,
         Self::Auth,
         Self::Settings,
         Self::Deadlines,

@@ -1,4 +1,4 @@
-//! Shows the keys as clients see them, without the rows that a [clear](crate::Clear) hides.
+//! Shows the keys as clients see them, without the rows that a [range tombstone](crate::RangeTombstone) hides.
 
 use bytes::Bytes;
 use tidemark_log::Index;
@@ -6,18 +6,18 @@ use tidemark_mutant::mutant;
 
 use crate::rows::attachments::OfLease;
 use crate::rows::key_set::KeyRanges;
-use crate::{Clears, Keys, Meta, Refusal, Span, Table, Visitor};
+use crate::{Keys, Meta, RangeTombstones, Refusal, Span, Table, Visitor};
 
-/// The rows of `keys` that `clears` do not hide. Put any meter beneath this, so that hidden rows are charged too.
+/// The rows of `keys` that `range_tombstones` do not hide. Put any meter beneath this, so that hidden rows are charged too.
 pub struct Visible<'a, K> {
     pub(crate) keys: K,
-    pub(crate) clears: &'a Clears,
+    pub(crate) range_tombstones: &'a RangeTombstones,
 }
 
 impl<'a, K: Keys> Visible<'a, &'a K> {
     /// What clients see of `keys`.
     pub fn of(keys: &'a K) -> Self {
-        Self { keys, clears: keys.clears() }
+        Self { keys, range_tombstones: keys.range_tombstones() }
     }
 }
 
@@ -26,12 +26,16 @@ impl<K: Keys> Visible<'_, K> {
     /// are not scanned.
     fn count_without_ended_leases(&self, span: Span<'_>) -> Result<Option<u64>, Refusal> {
         let Some(mut count) = self.keys.count(span)? else { return Ok(None) };
-        for (_, clear) in self.clears.iter() {
-            let Some((lease, span)) = clear.lease.zip(clear.unswept().overlap(span)) else {
+        for (_, range_tombstone) in self.range_tombstones.iter() {
+            let Some((lease, span)) =
+                range_tombstone.lease.zip(range_tombstone.unswept().overlap(span))
+            else {
                 continue;
             };
             OfLease { keys: &self.keys, lease }.scan(Table::Keys, span, &mut |row| {
-                count -= u64::from(row.hidden_at(self.clears) == Some(Index(clear.hidden_at)));
+                count -= u64::from(
+                    row.hidden_at(self.range_tombstones) == Some(Index(range_tombstone.hidden_at)),
+                );
                 Ok(())
             })?;
         }
@@ -41,19 +45,19 @@ impl<K: Keys> Visible<'_, K> {
 
 impl<K: Keys> Keys for Visible<'_, K> {
     fn scan(&self, table: Table, span: Span<'_>, visit: &mut Visitor<'_>) -> Result<(), Refusal> {
-        if self.clears.is_empty() || table != Table::Keys {
+        if self.range_tombstones.is_empty() || table != Table::Keys {
             return self.keys.scan(table, span, visit);
         }
-        let within = (!matches!(span, Span::Key(_))).then(|| self.clears.within(span));
-        let clears = within.as_ref().unwrap_or(self.clears);
-        self.keys.scan(table, span, &mut |row| match row.hidden_at(clears) {
+        let within = (!matches!(span, Span::Key(_))).then(|| self.range_tombstones.within(span));
+        let range_tombstones = within.as_ref().unwrap_or(self.range_tombstones);
+        self.keys.scan(table, span, &mut |row| match row.hidden_at(range_tombstones) {
             Some(_) => Ok(()),
             None => visit(row),
         })
     }
 
-    fn clears(&self) -> &Clears {
-        Clears::NONE
+    fn range_tombstones(&self) -> &RangeTombstones {
+        RangeTombstones::NONE
     }
 
     /// A stored count includes a hidden row until that is swept.
@@ -63,7 +67,10 @@ impl<K: Keys> Keys for Visible<'_, K> {
         mutant!(CountHiddenRows => return self.keys.count(span));
         count_around(
             span,
-            self.clears.iter().filter(|(_, it)| it.lease.is_none()).map(|(_, it)| it.unswept()),
+            self.range_tombstones
+                .iter()
+                .filter(|(_, it)| it.lease.is_none())
+                .map(|(_, it)| it.unswept()),
             |span| self.count_without_ended_leases(span),
             |span, visit| self.scan(Table::Keys, span, visit),
         )

@@ -31,7 +31,7 @@ pub(super) fn follow_overlay(
     Some(change.moved_to(list))
 }
 
-/// The replaced row must be later than the view, whose clears then cannot hide it. It must have no lease either.
+/// The replaced row must be later than the view, whose range tombstones then cannot hide it. It must have no lease either.
 ///
 /// Ada holds a slot under a lease, and then confirms it with a plain put. If that put only replaced the row, the key would stay
 /// attached, and the end of the lease would delete her booking.

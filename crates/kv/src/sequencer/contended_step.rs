@@ -17,7 +17,7 @@ use crate::{Draft, DraftReply, Effects, EncodedResponse, Response, Table, revisi
 /// Makes the draft of a step hide its lease's keys, if too much has changed to list them. Returns whether it may then be
 /// adopted as it is.
 ///
-/// A clear takes whichever keys have the lease when it begins. A closed lease gains none, so the drafted span still has them all.
+/// A range tombstone takes whichever keys have the lease when it begins. A closed lease gains none, so the drafted span still has them all.
 pub(crate) fn resort_to_hiding(
     request: &RequestRef<'_>,
     draft: &mut Draft,

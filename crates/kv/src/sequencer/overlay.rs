@@ -7,7 +7,7 @@ use tidemark_log::Index;
 
 use crate::state::changed_rows::{Change, ChangedRows};
 use crate::state::layer::{Latest, Layer, Layered};
-use crate::{Clears, Cost, Effect, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
+use crate::{Cost, Effect, Keys, Meta, Meter, RangeTombstones, Refusal, Row, Span, Table, Visitor};
 
 /// Checking whether this many keys are in a span costs about as much as visiting one row.
 const CHECKS_PER_ROW: usize = 32;
@@ -112,8 +112,8 @@ impl<K: Keys> Keys for Overlaid<'_, K> {
         }
     }
 
-    fn clears(&self) -> &Clears {
-        self.below.clears()
+    fn range_tombstones(&self) -> &RangeTombstones {
+        self.below.range_tombstones()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

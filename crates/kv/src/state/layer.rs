@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidemark_log::Index;
 
 use crate::entry::hash_of;
-use crate::{Clears, Cost, Keys, Meta, Meter, Refusal, Row, Span, Table, Visitor};
+use crate::{Cost, Keys, Meta, Meter, RangeTombstones, Refusal, Row, Span, Table, Visitor};
 
 /// Checking whether this many keys are in a span costs about as much as visiting one row.
 const CHECKS_PER_ROW: usize = 32;
@@ -230,8 +230,8 @@ impl<K: Keys, C: Changes> Keys for Layered<'_, K, C> {
         Ok(Some(count))
     }
 
-    fn clears(&self) -> &Clears {
-        self.below.clears()
+    fn range_tombstones(&self) -> &RangeTombstones {
+        self.below.range_tombstones()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

@@ -9,8 +9,8 @@ use tidemark_log::{Entry, Index, Position};
 
 use crate::auth::Policy;
 use crate::{
-    Clears, History, Keys, Membership, Meta, Opening, Progress, Refusal, Row, Span, Table, Undo,
-    UndoCursor, UnreadableEffects, ValueId, View, Visitor, Write, is_long, writes_of,
+    History, Keys, Membership, Meta, Opening, Progress, RangeTombstones, Refusal, Row, Span, Table,
+    Undo, UndoCursor, UnreadableEffects, ValueId, View, Visitor, Write, is_long, writes_of,
 };
 
 type Rows = BTreeMap<Bytes, (Meta, Bytes)>;
@@ -19,7 +19,7 @@ type Rows = BTreeMap<Bytes, (Meta, Bytes)>;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemoryState {
     tables: Arc<[Rows; Table::ALL.len()]>,
-    clears: Clears,
+    range_tombstones: RangeTombstones,
     undo_records: Chunks<Undo>,
     /// Every long value that a key has ever had.
     long_values: Chunks<(ValueId, Bytes)>,
@@ -37,7 +37,7 @@ impl MemoryState {
             let mut writes = writes_of(entry);
             for write in &mut writes {
                 let write = write?;
-                write.update_clears(entry.index, &mut self.clears)?;
+                write.update_range_tombstones(entry.index, &mut self.range_tombstones)?;
                 self.write(write);
             }
             self.progress.advance(writes);
@@ -92,8 +92,8 @@ impl Keys for MemoryState {
         rows.try_for_each(|(key, (meta, value))| visit(Row::new(table, key, *meta, value)))
     }
 
-    fn clears(&self) -> &Clears {
-        &self.clears
+    fn range_tombstones(&self) -> &RangeTombstones {
+        &self.range_tombstones
     }
 
     fn value(&self, key: &[u8], _: Meta) -> Result<Bytes, Refusal> {

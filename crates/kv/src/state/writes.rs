@@ -10,7 +10,9 @@ use tidemark_log::{Entry, Index, Term};
 
 use crate::auth::Policy;
 use crate::entry::{kind, link, try_each_effect};
-use crate::{Clears, Effect, Meta, Previous, Table, Undo, UnreadableEffects, ValueId, is_long};
+use crate::{
+    Effect, Meta, Previous, RangeTombstones, Table, Undo, UnreadableEffects, ValueId, is_long,
+};
 
 /// One change to a state. `B` is how it holds bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,16 +45,16 @@ impl<B: Deref<Target = [u8]>> Write<B> {
         }
     }
 
-    /// Keeps a state's `clears` equal to its rows, to which the entry at `index` makes this write.
+    /// Keeps a state's `range_tombstones` equal to its rows, to which the entry at `index` makes this write.
     #[inline]
-    pub fn update_clears(
+    pub fn update_range_tombstones(
         &self,
         index: Index,
-        clears: &mut Clears,
+        range_tombstones: &mut RangeTombstones,
     ) -> Result<(), UnreadableEffects> {
-        let Self::Row(Table::Clears, name, content) = self else { return Ok(()) };
+        let Self::Row(Table::RangeTombstones, name, content) = self else { return Ok(()) };
         let value = content.as_ref().map(|it| &it.value[..]);
-        clears.write(index, name, value).ok_or(UnreadableEffects(index))
+        range_tombstones.write(index, name, value).ok_or(UnreadableEffects(index))
     }
 }
 

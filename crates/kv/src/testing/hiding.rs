@@ -9,7 +9,7 @@ use crate::{Command, Refusal, Request, Response, View, read};
 
 /// The models. They have the same revisions, and must give the same answers.
 pub struct Twins {
-    /// Its deletes of ranges and its revocations are clears.
+    /// Its deletes of ranges and its revocations are range tombstones.
     pub hiding: Serial,
     /// Its entries list every key. It has a void entry for each step of a sweep.
     pub listing: Serial,
@@ -61,7 +61,7 @@ impl Serial {
     }
 }
 
-/// The requests of the next round of the sweep, in order. There are none if `view` has no clear.
+/// The requests of the next round of the sweep, in order. There are none if `view` has no range tombstone.
 pub fn round_of_sweep(view: &impl View, keys_max: u32) -> Vec<Request> {
     let request = Request::Command(Command::FindHidden(FindHidden { keys_max }));
     let Ok(Response::Command(reply)) = read(view, &request) else { panic!("it cannot be read") };

@@ -134,7 +134,7 @@ fn ranges_and_watches_show_only_the_clients_keys_and_no_key_that_was_hidden() {
     let (_, meta, short_value) = rows(&model.state, Table::Keys, Span::Key(b"same")).remove(0);
     let previous = Some(Previous::Whole { meta, short_value, hidden_at: Some(Index(4)) });
     let sweep = Effect { table: Table::Keys, key: "same".into(), content: None, previous };
-    model.append_effects(&[sweep, Effect::remove(Table::Clears, "same".into())]);
+    model.append_effects(&[sweep, Effect::remove(Table::RangeTombstones, "same".into())]);
     let events = model.log.iter().flat_map(|entry| Effects::of(entry).events());
     assert!(events.map(|event| event.unwrap().kv.unwrap()).eq(keys));
 }

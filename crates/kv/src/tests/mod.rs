@@ -1,7 +1,6 @@
 //! Tests of evaluation and sequencing as a whole, against the serial model and against etcd.
 
 mod adds;
-mod clears;
 mod commands;
 mod drafts;
 mod effects;
@@ -15,6 +14,7 @@ mod pages;
 mod prefetch;
 mod prepared;
 mod quarantine;
+mod range_tombstones;
 mod recent;
 mod rights;
 mod stale_attachments;

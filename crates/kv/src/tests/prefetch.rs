@@ -65,8 +65,8 @@ impl Keys for Damaged {
         self.0.scan(table, span, visit)
     }
 
-    fn clears(&self) -> &crate::Clears {
-        self.0.clears()
+    fn range_tombstones(&self) -> &crate::RangeTombstones {
+        self.0.range_tombstones()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

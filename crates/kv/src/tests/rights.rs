@@ -13,8 +13,8 @@ use crate::rows::attachments::Named;
 use crate::testing::{ENTRY_BYTES_MAX, Serial, put};
 use crate::users::{Action, Change};
 use crate::{
-    Clears, Command, Cost, Draft, Keys, Meta, Meter, Outcome, Record, Refusal, Request, Sequencer,
-    Span, Table, View, Visitor, prefetch,
+    Command, Cost, Draft, Keys, Meta, Meter, Outcome, RangeTombstones, Record, Refusal, Request,
+    Sequencer, Span, Table, View, Visitor, prefetch,
 };
 
 fn change(action: Action, user: &str, role: &str) -> Request {
@@ -136,8 +136,8 @@ fn the_keys_that_a_user_may_attach_are_not_scanned_for_its_rights() {
             Ok(())
         }
 
-        fn clears(&self) -> &Clears {
-            Clears::NONE
+        fn range_tombstones(&self) -> &RangeTombstones {
+            RangeTombstones::NONE
         }
 
         fn value(&self, _: &[u8], _: Meta) -> Result<Bytes, Refusal> {

@@ -426,7 +426,11 @@ impl SegmentAllocator {
         // Only advice, and the file may be gone by now.
         let file =
             engine.disk.open(&layout::segment_path(&engine.config.dir, *number), OpenMode::Read);
-        let _ = file.and_then(|file| file.evict_from(*end));
+        match file {
+            // The host has linked it, and knows better whether it will be read.
+            Ok(file) if file.stat().is_ok_and(|stat| stat.links > 1) => *end = 0,
+            file => _ = file.and_then(|file| file.evict_from(*end)),
+        }
         if *end == 0 {
             self.cached.pop_front();
         }

@@ -3,7 +3,7 @@
 //! Both conditions pass, and neither harms what is already written, so the refused call can be
 //! repeated. A failed fsync is different: it is never repeated, and never counts as a shortage.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use super::Engine;
@@ -11,12 +11,17 @@ use crate::{Error, Result};
 
 /// The pause between two attempts at a call that was refused.
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// No segment is ended for its growth before it has this size, since each costs a head and a save of the list.
+const GROWTH_BYTES_MIN: u64 = 128 << 10;
 
-/// The two switches by which a log's owner steers its response to a shortage.
+/// The switches by which a log's owner steers its response to a shortage.
 #[derive(Debug, Default)]
 pub(crate) struct ShortagePolicy {
     writer_may_wait: AtomicBool,
     host_needs_space: AtomicBool,
+    /// How far a segment may grow if its space is not reserved. It is 0 until the host sets a limit.
+    growth_bytes_max: AtomicU64,
+    limits_reserved_segments: AtomicBool,
 }
 
 impl ShortagePolicy {
@@ -27,6 +32,20 @@ impl ShortagePolicy {
 
     pub fn set_host_needs_space(&self, needs_space: bool) {
         self.host_needs_space.store(needs_space, Ordering::SeqCst);
+    }
+
+    pub fn limit_growth(&self, bytes: u64) {
+        self.growth_bytes_max.store(bytes.max(GROWTH_BYTES_MIN), Ordering::Relaxed);
+    }
+
+    pub fn limit_reserved_segments(&self, limits: bool) {
+        self.limits_reserved_segments.store(limits, Ordering::Relaxed);
+    }
+
+    /// Whether a segment of this size ends now.
+    pub fn has_grown_enough(&self, bytes: u64, is_reserved: bool) -> bool {
+        (!is_reserved || self.limits_reserved_segments.load(Ordering::Relaxed))
+            && (1..=bytes).contains(&self.growth_bytes_max.load(Ordering::Relaxed))
     }
 
     pub fn host_needs_space(&self) -> bool {
@@ -63,6 +82,7 @@ impl Engine {
                 outcome => return outcome,
             };
             let is_full = matches!(error, Error::Full { .. });
+            self.stats.lock().refused_writes += u64::from(is_full);
             if is_full && self.make_room(truncations)? {
                 continue;
             }

@@ -18,8 +18,6 @@ use crate::{Entry, Index, Result};
 pub(super) struct Tail {
     /// The segment, including the entries that are still in the buffer.
     pub open: OpenSegment,
-    /// Whether the file has its full length, and the space for it.
-    pub is_reserved: bool,
     file_len: u64,
     buffer: AlignedBuf,
     /// The offset in the file of the buffer's first byte.
@@ -34,10 +32,11 @@ impl Tail {
     pub fn new(spare: &Spare, first: Index, file_len: u64, before: Option<Self>) -> Self {
         let segment = Segment { id: spare.file.id, first, last: first - 1, end: head::LEN };
         let (points, file) = (Points::new(first), spare.file.clone());
-        let open = OpenSegment { segment, points, file, prepared: spare.take() };
+        let prepared = spare.take();
+        let open =
+            OpenSegment { segment, points, file, prepared, is_reserved: spare.is_reserved() };
         let buffer = before.map_or_else(|| AlignedBuf::zeroed(0), |tail| tail.buffer);
-        let is_reserved = spare.is_reserved();
-        Self { open, is_reserved, file_len, buffer, start: head::LEN, filled: 0, written: 0 }
+        Self { open, file_len, buffer, start: head::LEN, filled: 0, written: 0 }
     }
 
     fn offset(&self) -> u64 {

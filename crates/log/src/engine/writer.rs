@@ -175,7 +175,8 @@ impl Writer {
         Ok(())
     }
 
-    /// Switches to the next segment before this batch, if that makes its fsync cheaper or offsets the log.
+    /// Switches to the next segment before this batch, if that makes its fsync cheaper, offsets the log, or lets a
+    /// truncation free a nearly full disk.
     fn leave_tail_early(&mut self, engine: &Engine, batch_bytes: u64) -> Result<()> {
         let Some(tail) = self.tail.as_ref().filter(|_| batch_bytes > 0) else { return Ok(()) };
         let config = &engine.config;
@@ -185,13 +186,20 @@ impl Writer {
         // recycled one, it would reserve and give back a whole segment every time.
         let next_is_better = || {
             engine.catalog.lock().spares.front().is_some_and(|spare| {
-                spare.prepared() == config.file_len() && !(spare.is_recycled && tail.is_reserved)
+                spare.prepared() == config.file_len()
+                    && !(spare.is_recycled && tail.open.is_reserved)
             })
         };
         let offsets = !self.is_offset
             && (tail.room() as f64) < config.segment_size as f64 * engine.turn.lock().offset;
         self.is_offset |= offsets;
-        if straddles || offsets || (tail.is_in_unwritten_blocks() && next_is_better()) {
+        let is_outgrown =
+            engine.shortage.has_grown_enough(tail.open.segment.end, tail.open.is_reserved);
+        if straddles
+            || offsets
+            || is_outgrown
+            || (tail.is_in_unwritten_blocks() && next_is_better())
+        {
             self.roll(engine, tail.open.segment.last + 1)?;
         }
         Ok(())

@@ -108,6 +108,8 @@ pub(super) struct RepairPlan {
     pub remembered_epoch: u64,
     /// The tail that the host wants attached.
     pub staged_tail: Option<StagedTail>,
+    /// A file that the host gives up for the next segment.
+    pub donated: Option<std::path::PathBuf>,
     /// It runs from the last process, or else from the examination.
     pub lease: Lease,
 }
@@ -189,7 +191,6 @@ impl Found {
             Verdict::PossiblyLost { reason, .. } if *reason != verdict::Loss::CacheLost);
         let (meta, terms) = (record.meta.clone(), list.terms.clone());
         survey.note_verdict(&verdict, Some(&record));
-        let is_salvaged = record.earlier_nonce == meta::SALVAGED;
         let plan = RepairPlan {
             lease: Lease::since(trusted.map_or_else(|| disk.uptime(), |copy| copy.ran_at)),
             disk,
@@ -203,11 +204,12 @@ impl Found {
             exact_mark,
             remembered_epoch,
             staged_tail: None,
+            donated: None,
         };
         Ok(Self {
             fresh: false,
             had_predecessor: false,
-            is_salvaged,
+            is_salvaged: plan.record.as_ref().is_some_and(|it| it.earlier_nonce == meta::SALVAGED),
             meta,
             verdict,
             intent,
@@ -246,6 +248,7 @@ impl Found {
             exact_mark: Some(Position::default()),
             remembered_epoch: 0,
             staged_tail: None,
+            donated: None,
         };
         let (meta, terms) = Default::default();
         Self {
@@ -292,6 +295,12 @@ impl Found {
         self.terms = tail.terms.clone();
         plan.staged_tail = Some(tail);
         true
+    }
+
+    /// Has the open move this file into the log, as its next segment. If it holds the space of [`Config::file_len`] bytes,
+    /// that much can be appended even on a full disk. It must be on the log's file system.
+    pub fn donate_file(&mut self, path: std::path::PathBuf) {
+        self.plan.donated = Some(path);
     }
 
     /// Has the log [hold a lease](crate::Handle::hold_lease) that goes on from its last process. The open fails if that has

@@ -15,7 +15,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tidemark_disk::{Disk, Lock, OpenMode};
 
@@ -50,6 +50,7 @@ impl RepairPlan {
             exact_mark,
             remembered_epoch,
             staged_tail,
+            donated,
             mut lease,
         } = self;
         let dir = &config.dir;
@@ -132,8 +133,8 @@ impl RepairPlan {
         write_indexes(&*disk, dir, &survey)?;
         give_back_unused_space(&*disk, &config, &survey.list)?;
 
-        let allocator =
-            allocator(&*disk, dir, survey.list_files, cuts, survey.list.numbers().collect())?;
+        let numbers = survey.list.numbers().collect();
+        let allocator = allocator(&*disk, &config, survey.list_files, cuts, numbers, donated)?;
         let mark_copy = MarkCopy::open(&*disk, &config)?;
         let contents = (Catalog::new(survey.list), Ballot::of(&record.meta));
         let engine =
@@ -175,12 +176,13 @@ fn write_indexes(disk: &dyn Disk, dir: &Path, survey: &Survey) -> Result<()> {
 /// An allocator that knows every file outside the list as free.
 fn allocator(
     disk: &dyn Disk,
-    dir: &Path,
+    config: &Config,
     list_files: crate::mirrored::MirroredFile,
     cuts: Cuts,
     mut numbers: BTreeSet<u64>,
+    donated: Option<PathBuf>,
 ) -> Result<SegmentAllocator> {
-    let mut free = Vec::new();
+    let (dir, mut free) = (&config.dir, Vec::new());
     for name in disk.list(dir).context("list", dir)? {
         if let Some(number) = layout::segment_number(&name).filter(|&n| numbers.insert(n)) {
             let path = dir.join(name);
@@ -191,12 +193,16 @@ fn allocator(
             free.push((written_len.unwrap_or(len), number));
         }
     }
-    Ok(SegmentAllocator::new(
-        list_files,
-        cuts,
-        free,
-        numbers.pop_last().map_or(1, |number| number + 1),
-    ))
+    let mut next_number = numbers.pop_last().map_or(1, |number| number + 1);
+    if let Some(from) = donated {
+        disk.rename(&from, &layout::segment_path(dir, next_number)).context("rename", &from)?;
+        for dir in from.parent().into_iter().chain([dir.as_path()]) {
+            disk.sync_dir(dir).context("sync", dir)?;
+        }
+        free.push((config.file_len(), next_number));
+        next_number += 1;
+    }
+    Ok(SegmentAllocator::new(list_files, cuts, free, next_number))
 }
 
 /// Makes the path to a new log durable. We cannot know how much of it a killed process created.

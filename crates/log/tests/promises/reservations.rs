@@ -65,6 +65,23 @@ fn a_nearly_full_disk_gets_growing_segments_until_there_is_room_again() {
 }
 
 #[test]
+fn a_log_that_is_truncated_goes_on_for_ever_in_less_room_than_a_segment() {
+    const ROOM_BYTES: u64 = SEGMENT_BYTES / 8;
+    let rig = rig();
+    rig.disk.set_capacity(Some(ROOM_BYTES));
+    let mut log = rig.open();
+    log.set_short_of_space(true);
+    log.limit_segment_growth(ROOM_BYTES / 4);
+    for last in (100..=10_000).step_by(100) {
+        fill(&mut log, last - 99..=last);
+        apply(&mut log, Op::TruncatePrefix { through: Index(last - 50), retain_bytes: 0 });
+    }
+    assert_eq!(log.stats().reserved_bytes, 0);
+    rig.disk.power_loss();
+    assert_holds(&rig.open().reader(), 9951..=10_000);
+}
+
+#[test]
 fn a_suffix_truncation_leaves_the_shortening_of_its_segment_to_the_allocator() {
     let rig = rig();
     let mut log = rig.open();

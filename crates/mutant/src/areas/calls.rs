@@ -23,6 +23,8 @@ macro_rules! calls {
             NoBackoff,
             /// After a change of leader that did not help, the leader stays even while writes time out.
             BackOffWhileWritesTimeOut,
+            /// A starved leader gives way, however many have done so before it.
+            LeadershipGoesRound,
             /// A leader evaluates requests before it has applied its own first entry.
             EvaluateBeforeFirstEntry,
             /// A leader serves the calls that a node which is not a member has forwarded.

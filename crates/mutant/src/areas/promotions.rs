@@ -21,6 +21,10 @@ macro_rules! promotions {
             IgnoreBegunSuccessor,
             /// A promotion finishes a successor although a later one has been chosen in its place.
             FinishGivenUpSuccessor,
+            /// A planned promotion lets standbys take entries again, although a forced one may have claimed the archive.
+            LiftHoldsOfForcedRun,
+            /// A cluster hands over for a promotion that had set out to replace its predecessor.
+            HandOverForAnyPredecessor,
             /// A forced promotion takes the archive from a rival that may have won.
             ClaimFromRival,
         } }

@@ -129,6 +129,16 @@ pub fn why_unfit(successor: &Successor, version: ClusterVersion) -> Option<Strin
     }
 }
 
+/// A cluster hands over only for a promotion that has set out to replace that very cluster. Returns why this is another.
+///
+/// Two planned promotions share no standby, and the first wins. A standby of the second has yet to get the last entry, and has
+/// the winner as its source already. If the winner obeyed the order that this passes on, both commands would succeed.
+pub(crate) fn why_not_predecessor(ours: &Membership, predecessor: u64) -> Option<String> {
+    mutant!(HandOverForAnyPredecessor => return None);
+    let id = ours.cluster_id().filter(|it| *it != predecessor)?;
+    Some(format!("another promotion has made cluster {id:x} meanwhile"))
+}
+
 /// Whether this node has a last entry, committed or not. A leader then proposes nothing, and confirms no read.
 ///
 /// A proposes its last entry, and the followers commit it among themselves. The successor sells a slot before A has

@@ -9,6 +9,7 @@ use fastrand::Rng;
 use tidemark_log::{Index, Mode};
 use tidemark_mutant::mutant;
 
+use super::promotion::{why_not_predecessor, why_unfit};
 use crate::address::is_same_address;
 use crate::ids::{DiskId, Name};
 use crate::node::context::Context;
@@ -41,8 +42,13 @@ pub enum Change {
         /// Where its node will answer.
         peer_address: String,
     },
-    /// End the cluster with a [last entry](super::promotion) that names this successor.
-    HandOver(Successor),
+    /// End the cluster with a [last entry](super::promotion) that names its successor.
+    HandOver {
+        /// The id of the cluster that is to end.
+        predecessor: u64,
+        /// What replaces it.
+        successor: Successor,
+    },
 }
 
 /// Why a change was refused. It did not happen.
@@ -148,9 +154,10 @@ impl<'a> ChangePlanner<'a> {
                 }
             }
             Change::Move { id, peer_address } => return self.moved(id, peer_address, state, rng),
-            Change::HandOver(_) if !next.is_established() => return Err(ChangeError::Busy),
-            Change::HandOver(successor) => {
-                if let Some(why) = super::promotion::why_unfit(&successor, next.version) {
+            Change::HandOver { .. } if !next.is_established() => return Err(ChangeError::Busy),
+            Change::HandOver { predecessor, successor } => {
+                let why = why_not_predecessor(&next, predecessor);
+                if let Some(why) = why.or_else(|| why_unfit(&successor, next.version)) {
                     return Err(ChangeError::UnfitSuccessor(why));
                 }
                 next.succession.successor = Some(successor);

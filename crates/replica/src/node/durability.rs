@@ -18,7 +18,7 @@ use crate::config::ELECTION_TICKS;
 use crate::node::action::Action;
 
 /// What an entry costs in memory beyond its payload.
-const ENTRY_OVERHEAD_BYTES: usize = 64;
+pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 /// The memory that an entry takes.
 pub(crate) fn weight(entry: &Entry) -> usize {

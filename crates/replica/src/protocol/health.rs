@@ -21,7 +21,7 @@ pub enum Stall {
     Reading,
     /// A snapshot of the state does not finish.
     Snapshotting,
-    /// The log or the state ran out of disk space or file descriptors, and waits to be reopened.
+    /// The log or the state has run out of disk space or file descriptors.
     Exhausted,
 }
 

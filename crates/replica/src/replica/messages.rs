@@ -12,6 +12,7 @@ use super::Replica;
 use crate::agreement::term_check::{Answer, Round, may_confirm};
 use crate::agreement::{election, extension};
 use crate::cluster::status_exchange::{Invitation, RefusedCaller};
+use crate::node::durability::ENTRY_OVERHEAD_BYTES;
 use crate::protocol::message::{Body, Content, RaftMessage, position};
 use crate::protocol::status::PeerStatus;
 use crate::safety::fork::{self, Verdict};
@@ -273,10 +274,10 @@ impl Replica {
     }
 
     fn takes_entries(&mut self, append: &RaftMessage) -> bool {
-        let is_backlog = append.commit > append.index + append.entries.len() as u64;
-        let bytes = || append.entries.iter().map(|it| it.data.len()).sum();
+        let bytes =
+            || append.entries.iter().map(|it| (it.data.len() + ENTRY_OVERHEAD_BYTES) as u64).sum();
         self.cx.durability.unwritten_bytes() <= self.cx.config.backlog_bytes_max
-            && self.fitness.takes_append(&self.cx, is_backlog, bytes)
+            && self.fitness.takes_append(&self.cx, bytes)
     }
 
     fn handle_append(&mut self, append: RaftMessage, previous: Sample) {

@@ -233,6 +233,11 @@ impl Replica {
         self.fitness.stall()
     }
 
+    /// The size of an append that has waited too long for room on the disk, if one has.
+    pub fn overdue_append_bytes(&self) -> Option<u64> {
+        self.fitness.log_room.overdue_bytes()
+    }
+
     /// How much room a member's disk has, if that member is this node or answers now.
     pub fn space_of(&self, member: &Member) -> Option<Space> {
         self.fitness.space_of(&self.cx, member)

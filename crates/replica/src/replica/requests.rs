@@ -30,7 +30,13 @@ impl Replica {
         self.leadership.as_ref().is_some_and(|it| !it.is_backlogged(&self.cx))
             && self.may_propose()
             && !self.is_sitting_out()
+            && self.fitness.log_room.is_open()
             && self.cx.membership().is_established()
+    }
+
+    /// Says that writes are queued. Call it at each tick while they are.
+    pub fn note_queued_writes(&mut self) {
+        self.fitness.log_room.note_wanted(0);
     }
 
     /// Whether this node leads, and its log may grow.
@@ -60,6 +66,7 @@ impl Replica {
     pub fn propose(&mut self, effects: Bytes) -> Position {
         let leadership = self.leadership.as_mut().expect("only a leader proposes");
         let effects = tidemark_kv::written_at(self.cx.membership().version, effects);
+        self.fitness.log_room.charge(effects.len() as u64);
         leadership.propose(&mut self.cx, Kind::Effects, effects)
     }
 

@@ -426,9 +426,9 @@ impl Replica {
         self.fitness.set_state_frees_room(frees_room);
     }
 
-    /// Says how much of a backlog this node may take until it is told again, if its disk is nearly full.
-    pub fn set_backlog_ration(&mut self, bytes: Option<u64>) {
-        self.fitness.set_backlog_ration(bytes);
+    /// Says how much the log may take until the disk is measured again, if the disk is nearly full.
+    pub fn set_log_room(&mut self, bytes: Option<u64>) {
+        self.fitness.log_room.set(bytes, self.cx.durability.unwritten_bytes() as u64);
     }
 
     /// Says how much more log than is configured the disk can afford to retain.
@@ -472,7 +472,7 @@ impl Replica {
             return self.handle_contradiction(how);
         }
         let is_leader = self.is_leader();
-        self.state.truncate_log(&mut self.cx, self.fitness.space(), is_leader);
+        self.state.truncate_log(&mut self.cx, &self.fitness, is_leader);
         if is_leader && self.fitness.is_snapshot_due_for_full_member(&self.cx) {
             self.cx.actions.push(Action::SnapshotState);
         }

@@ -9,7 +9,7 @@ use tidemark_log::Index;
 const RANGES_MAX: usize = 8;
 
 /// Revisions whose acknowledged writes may be lost: to a relaxed majority's power loss, or because an
-/// operator accepted that. No new write is given a revision in this range.
+/// operator accepted that. No new write is given a revision in this range, but an old one may have survived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Loss {
     /// The first revision that may be gone.

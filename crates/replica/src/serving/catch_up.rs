@@ -18,6 +18,7 @@ use crate::protocol::health::Space;
 use crate::safety::quorum::{Voice, is_quorum};
 use crate::saved::doubt::CatchUpTarget;
 use crate::saved::membership::Member;
+use crate::serving::fitness::Fitness;
 
 /// How far along the state is, as the host has reported it.
 pub(crate) struct StateTracker {
@@ -244,7 +245,7 @@ impl StateTracker {
     }
 
     /// Drops what is no longer needed from the front of the log. A leader keeps more for followers.
-    pub fn truncate_log(&self, cx: &mut Context, space: Space, is_leader: bool) {
+    pub fn truncate_log(&self, cx: &mut Context, fitness: &Fitness, is_leader: bool) {
         let base = cx.log().base().index;
         // The state has everything that corrupt entries held, so dropping them is the repair.
         let is_corrupt = self.corrupt_through > base;
@@ -258,7 +259,7 @@ impl StateTracker {
         if through <= base || cx.durability.stuck_ticks() >= ELECTION_TICKS {
             return;
         }
-        let retains = !is_corrupt && space == Space::Ample;
+        let retains = !is_corrupt && fitness.space() == Space::Ample;
         let affordable_bytes = cx.config.retain_bytes.saturating_add(self.extra_log_bytes);
         let mut retain_bytes = if retains { affordable_bytes } else { 0 };
         if is_leader
@@ -266,7 +267,7 @@ impl StateTracker {
             && let Some(pinned) = lowest_matched(cx).filter(|pinned| *pinned < through)
         {
             cx.durability.truncate_prefix(pinned, retain_bytes, &mut cx.actions);
-            retain_bytes = retain_bytes.saturating_add(pin_bytes(cx, space));
+            retain_bytes = retain_bytes.saturating_add(pin_bytes(cx, fitness, pinned));
         }
         cx.durability.truncate_prefix(through, retain_bytes, &mut cx.actions);
     }
@@ -343,9 +344,13 @@ pub(crate) fn safe_to_skip(cx: &Context, state: &StateTracker) -> Option<Positio
 ///
 /// C's disk is full, so it answers but takes no entries. If A kept the log for C until its own disk
 /// was full too, no majority would have room, and no delete would give any back.
-fn pin_bytes(cx: &Context, space: Space) -> u64 {
-    let affordable_bytes =
-        if space == Space::Ample { u64::MAX } else { cx.config.recent_bytes_max as u64 };
+/// A keeps none once its own writes wait for that room, or if it is full and its log no longer reaches C's.
+fn pin_bytes(cx: &Context, fitness: &Fitness, matched: Index) -> u64 {
+    let affordable_bytes = match fitness.space() {
+        Space::Ample => u64::MAX,
+        Space::Critical if fitness.log_room.is_pressed() || matched < cx.log().base().index => 0,
+        _ => cx.config.recent_bytes_max as u64,
+    };
     cx.config.pin_bytes_max.min(affordable_bytes)
 }
 

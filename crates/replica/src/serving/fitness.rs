@@ -9,6 +9,7 @@ use crate::config::ELECTION_TICKS;
 use crate::node::context::Context;
 use crate::protocol::health::{Health, Space, Stall, StallHistory};
 use crate::saved::membership::{Member, Membership};
+use crate::serving::log_room::LogRoom;
 
 /// How long the others may fail to commit before a full node joins in: 1.2 s by default.
 const SIT_OUT_TICKS_MAX: u64 = 4 * ELECTION_TICKS;
@@ -22,8 +23,7 @@ pub(crate) struct Fitness {
     lacks_room_for_log: bool,
     /// Whether the cluster's state would fit on this disk, and leave it more room than it has.
     state_frees_room: bool,
-    /// How many more bytes of a backlog it may [take](Self::takes_backlog), if that is limited.
-    backlog_ration: Option<u64>,
+    pub log_room: LogRoom,
     /// It has dropped an append for lack of room, and has yet to [ask again](Self::asks_again).
     has_dropped_append: bool,
     /// The leader's commit index at the last tick.
@@ -36,6 +36,7 @@ pub(crate) struct Fitness {
 
 impl Fitness {
     pub fn tick(&mut self, cx: &Context) {
+        self.log_room.tick();
         let count = |ticks: u64, goes_on: bool| if goes_on { ticks + 1 } else { 0 };
         let (committed, last) = leaders_commit_and_last(cx).unwrap_or_default();
         let has_moved = std::mem::replace(&mut self.leaders_commit, committed) != committed;
@@ -77,38 +78,20 @@ impl Fitness {
         self.state_frees_room = frees_room;
     }
 
-    pub fn set_backlog_ration(&mut self, bytes: Option<u64>) {
-        self.backlog_ration = bytes;
-    }
-
-    /// Returns whether there is room for an append. `is_backlog` says that later entries have committed already.
-    pub fn takes_append(
-        &mut self,
-        cx: &Context,
-        is_backlog: bool,
-        bytes: impl FnOnce() -> usize,
-    ) -> bool {
-        let takes = !self.is_sitting_out(cx) && (!is_backlog || self.takes_backlog(bytes));
+    /// Returns whether there is room for an append.
+    pub fn takes_append(&mut self, cx: &Context, bytes: impl FnOnce() -> u64) -> bool {
+        let takes = !self.is_sitting_out(cx) && self.log_room.admit(bytes);
         self.has_dropped_append |= !takes;
         takes
     }
 
-    /// Returns whether to tell the leader now that appends were dropped. Call it at each tick, which renews the ration.
+    /// Returns whether to tell the leader now that appends were dropped. Call it at each tick.
     ///
     /// C takes one append of a window, and drops the rest. If it said nothing, the leader would wait
-    /// for two election timeouts before it sent more, and so again after each ration.
+    /// for two election timeouts before it sent more, and so again after each measurement.
     pub fn asks_again(&mut self, cx: &Context) -> bool {
         mutant!(DropAppendsSilently => return false);
         !self.is_sitting_out(cx) && std::mem::take(&mut self.has_dropped_append)
-    }
-
-    /// Charges entries that have committed without this node to its ration. Returns whether it takes them.
-    ///
-    /// A backlog arrives faster than a disk is measured, and would use up the room that is kept for a vote.
-    fn takes_backlog(&mut self, bytes: impl FnOnce() -> usize) -> bool {
-        let Some(left) = self.backlog_ration else { return true };
-        self.backlog_ration = Some(left.saturating_sub(bytes() as u64));
-        left > 0
     }
 
     /// A full member asks its leader how large the state is, and deletes show in that only after a snapshot.
@@ -133,7 +116,9 @@ impl Fitness {
             stalled: self.stall().is_some(),
             on_probation: self.stalls.is_on_probation(cx.now),
             space: self.space,
-            wants_state: self.state_frees_room && has_complete_state && self.is_sitting_out(cx),
+            wants_state: self.state_frees_room
+                && has_complete_state
+                && (self.is_sitting_out(cx) || self.log_room.overdue_bytes().is_some()),
         }
     }
 

@@ -7,6 +7,7 @@
 //! | `fitness` | What a node does about a stalled state or a full disk |
 //! | `headway` | Whether a node has stopped making progress |
 //! | `lag` | Whether a node is level with its leader, and whether commits wait for one that is not |
+//! | `log_room` | Whether the log of a nearly full disk can take more entries |
 //! | `waiting` | Why a node cannot serve, in words for the operator |
 //! | `watch_limit` | How far watchers may read the log |
 
@@ -15,5 +16,6 @@ pub(crate) mod fetch;
 pub(crate) mod fitness;
 pub(crate) mod headway;
 pub(crate) mod lag;
+pub(crate) mod log_room;
 pub(crate) mod waiting;
 pub(crate) mod watch_limit;

@@ -14,7 +14,7 @@ use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
 use tidemark_etcd::pb;
 use tidemark_kv::auth::{Policy, Principal};
 use tidemark_kv::users::GetStatus;
-use tidemark_kv::{Command, Request};
+use tidemark_kv::{ChangeStandbys, Command, Request};
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
 use tidemark_scheduler::Scheduler;
@@ -186,11 +186,31 @@ impl Backend {
     /// Makes the checks that are due before a request goes to the driver.
     pub fn check(&self, principal: &Principal, request: &Request) -> Result<(), Failure> {
         request.validate()?;
-        request.check_version(|| self.status.version())?;
+        request.check_version(|| self.status.version()).map_err(|refusal| {
+            match self.status.membership().cluster {
+                Some(_) => refusal.into(),
+                None => Failure::Unavailable("this node has yet to find its cluster".to_owned()),
+            }
+        })?;
+        if let Request::Command(Command::ChangeStandbys(change)) = request.body() {
+            self.check_standby_keys(change)?;
+        }
         if self.store.differing_rows() > 0 {
             let view = self.store.view();
             request
                 .check_rows_agree((&self.store.policy(), principal), |it| view.differs_in(it))?;
+        }
+        Ok(())
+    }
+
+    /// A standby has no roster, and leaves this to the member that it passes the call to.
+    fn check_standby_keys(&self, change: &ChangeStandbys) -> Result<(), Failure> {
+        let Handshake { name, tls, roster, .. } = &self.handshake;
+        let roster = roster.borrow().clone();
+        if roster.would_shut_out_member(change, (name, tls.own_certificate())) {
+            let why = "a member's certificate has that key or that name, and the others would refuse it. Give the standby \
+                       a key and a name of its own, or add --shared-key";
+            return Err(Failure::Rejected(why.to_owned()));
         }
         Ok(())
     }

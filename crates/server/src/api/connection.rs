@@ -5,8 +5,8 @@
 //! pieces. A connection that has used up its turn goes on after every other socket has been looked at.
 
 pub(in crate::api) mod authority;
-pub(in crate::api) mod doorway;
 mod lag;
+pub(in crate::api) mod protocol_detection;
 pub(in crate::api) mod socket;
 
 use std::future::poll_fn;

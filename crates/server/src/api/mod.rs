@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 
 use call::requester::{Credentials, Requester};
 use connection::Connection;
-use connection::doorway::{self, Protocol};
+use connection::protocol_detection::{self, Protocol};
 use dispatch::Dispatcher;
 use futures_util::future::BoxFuture;
 use gateway::{Gateway, GatewayThread};
@@ -203,7 +203,7 @@ impl Acceptor {
             Some(Err(why)) => return log_refusal(from, why),
             None => return log_refusal(from, DISPLACED),
         };
-        let admit = doorway::admit(&mut stream, &self.service.backend.status);
+        let admit = protocol_detection::admit(&mut stream, &self.service.backend.status);
         let Some(admitted) = slot.hold(Box::pin(admit)).await else {
             return log_refusal(from, DISPLACED);
         };

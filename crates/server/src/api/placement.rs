@@ -124,6 +124,12 @@ impl Demand {
         Self { shared: Shared::new(now), calls: 0, peak, busy, rush_ends: now }
     }
 
+    /// Clients get half of the cores. But a saturated thread is never left alone, since it could do little but refuse calls.
+    fn threads_max(&self, cores: usize) -> usize {
+        let is_saturated = self.busy.per_second() >= SATURATED_SHARE;
+        (cores / 2).clamp(if is_saturated { cores.min(2) } else { 1 }, THREADS_MAX)
+    }
+
     /// How many client threads should be in use.
     fn threads(&mut self, is_leader: bool, now: Instant) -> usize {
         let mut since = self.shared.since.lock();
@@ -156,7 +162,7 @@ pub(crate) struct ClientThreads(Arc<Mutex<Vec<RuntimeThread>>>);
 /// The driver's side, which says where the connections belong and passes answers on to them.
 pub(crate) struct Answers {
     threads: ClientThreads,
-    threads_max: usize,
+    cores: usize,
     demand: Demand,
     sink: Arc<(Arc<SharedStatus>, Arc<Metrics>)>,
     times_full: u64,
@@ -171,10 +177,10 @@ impl Answers {
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, Placement, ClientThreads)> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let (threads, threads_max) = (ClientThreads::default(), (cores / 2).clamp(1, THREADS_MAX));
+        let threads = ClientThreads::default();
         let (demand, sink) = (Demand::new(Instant::now()), Arc::new((status, metrics)));
         let placement = Placement { driver: driver.clone(), shared: demand.shared.clone() };
-        let answers = Self { threads: threads.clone(), threads_max, demand, sink, times_full: 0 };
+        let answers = Self { threads: threads.clone(), cores, demand, sink, times_full: 0 };
         answers.start_threads(1)?;
         Ok((answers, placement, threads))
     }
@@ -183,8 +189,10 @@ impl Answers {
     pub fn tick(&mut self, is_leader: bool, now: Instant) {
         let is_hand_off_cheap = polling::workers::poll_time().is_some()
             && self.demand.peak.per_second() >= AWAKE_CALLS_PER_SECOND;
-        let wanted =
-            self.demand.threads(is_leader, now).clamp(is_hand_off_cheap.into(), self.threads_max);
+        let wanted = self
+            .demand
+            .threads(is_leader, now)
+            .clamp(is_hand_off_cheap.into(), self.demand.threads_max(self.cores));
         // If the system refuses a thread, the others do its work, and the next tick asks again.
         let _ = self.start_threads(wanted);
         self.demand.shared.in_use.store(wanted.min(self.threads.0.lock().len()), Release);
@@ -292,6 +300,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_small_machine_gets_a_second_thread_only_once_the_first_is_saturated() {
+        let mut demand = Demand::new(Instant::now());
+        let most = |demand: &Demand| [1, 2, 3, 8, 64].map(|cores| demand.threads_max(cores));
+        assert_eq!(most(&demand), [1, 1, 1, 4, 8]);
+        (0..100).for_each(|_| demand.busy.add(0.9, Duration::from_secs(1)));
+        assert_eq!(most(&demand), [1, 2, 2, 4, 8]);
+    }
+
+    #[test]
     fn threads_are_added_at_once_and_given_up_slowly() {
         let mut now = Instant::now();
         let mut demand = Demand::new(now);
@@ -352,7 +369,7 @@ mod tests {
         let metrics = Arc::new(Metrics::new(std::sync::Weak::new(), Duration::ZERO));
         let (mut answers, placement, threads) =
             Answers::start(driver.handle(), Arc::default(), metrics).unwrap();
-        answers.threads_max = THREADS_MAX;
+        answers.cores = 2 * THREADS_MAX;
         let start = *answers.demand.shared.since.lock();
         let mut offer = |calls, second| {
             answers.demand.calls = calls;

@@ -56,6 +56,15 @@ impl Limit {
     }
 }
 
+/// Half of what the machine and the cgroup have beyond the node's limit. The tables and other programs need some too.
+pub(super) fn page_cache_bytes(
+    limit_bytes: u64,
+    cgroup_bytes: Option<u64>,
+    machine_bytes: u64,
+) -> u64 {
+    cgroup_bytes.unwrap_or(u64::MAX).min(machine_bytes).saturating_sub(limit_bytes) / 2
+}
+
 /// The machine's memory, or 0 if that is unknown.
 pub(super) fn machine_bytes() -> u64 {
     let info = fs::read_to_string("/proc/meminfo").unwrap_or_default();
@@ -86,6 +95,14 @@ mod tests {
         assert_eq!([4, 16, 64].map(|machine| grown_gib(None, None, machine)), [2, 4, 16]);
         assert_eq!(grown_gib(None, Some(16), 64), 4);
         assert_eq!(grown_gib(Some(3), None, 64), 3);
+    }
+
+    #[test]
+    fn values_get_half_of_the_memory_that_is_left() {
+        assert_eq!(
+            [None, Some(16), Some(3)].map(|cgroup| page_cache_bytes(4, cgroup, 64)),
+            [30, 6, 0]
+        );
     }
 
     #[test]

@@ -91,6 +91,8 @@ pub struct Config {
     pub resident_bytes_max: u64,
     /// What that may grow to for the filters and indexes of a large state, which it does only if it was not given.
     pub grown_resident_bytes_max: u64,
+    /// How much of the page cache it may count on for values. That is outside the limit.
+    pub page_cache_bytes: u64,
     /// What all caches and queues together may hold.
     pub memory_limit_bytes: u64,
     /// The same, less the room that a small limit must leave for costly calls. It sizes the state's
@@ -234,8 +236,9 @@ impl Config {
             Address { host: source.host.clone(), port: listen_client.port }
         });
         let bytes = |size: Option<ByteSize>, default| size.map_or(default, |size| size.as_u64());
+        let machine_bytes = memory::machine_bytes();
         let memory::Limit { bytes: limit_bytes, grown_bytes_max, warning: memory_warning } =
-            memory::Limit::choose(given.memory_limit, cgroup_bytes, memory::machine_bytes())?;
+            memory::Limit::choose(given.memory_limit, cgroup_bytes, machine_bytes)?;
         let memory_limit_bytes = bytes(given.buffer_memory, limit_bytes);
         require!(
             given.memory_limit.is_none() || memory_limit_bytes <= limit_bytes,
@@ -271,6 +274,7 @@ impl Config {
             disk_reserve_bytes: given.disk_reserve.map(|size| size.as_u64()),
             resident_bytes_max: limit_bytes.max(memory_limit_bytes),
             grown_resident_bytes_max: grown_bytes_max.max(memory_limit_bytes),
+            page_cache_bytes: memory::page_cache_bytes(limit_bytes, cgroup_bytes, machine_bytes),
             memory_limit_bytes,
             cache_limit_bytes,
             memory_warning,

@@ -28,10 +28,10 @@ use tokio::time::{sleep, timeout};
 
 use super::handshake::TakenForCopy;
 use super::occupants::{Occupancy, ProcessId};
+use super::piggyback::Piggybacked;
 use super::protocol::Protocol;
 use super::redial::{LASTING, Redial};
 use super::resend_check::{CorruptEntry, ResendCheck};
-use super::riders::Riders;
 use super::{Handshake, PeerEvent, Purpose, frame};
 use crate::mailbox::Mailbox;
 use crate::net::tls::{PeerCertificate, Stream};
@@ -68,7 +68,7 @@ struct Link {
     task: AbortHandle,
     /// The messages of the present round.
     unflushed: Vec<PeerMessage>,
-    riders: Riders,
+    piggybacked: Piggybacked,
 }
 
 #[derive(Default)]
@@ -146,7 +146,7 @@ impl Links {
                     shared,
                     task: self.sender.handle().spawn(keeper.run()).abort_handle(),
                     unflushed: Vec::new(),
-                    riders: Riders::default(),
+                    piggybacked: Piggybacked::default(),
                 }
             });
         }
@@ -167,22 +167,23 @@ impl Links {
     /// Keeps a message for the next [`Self::flush`].
     pub fn send(&mut self, to: &Name, message: PeerMessage) {
         if let Some(link) = self.by_name.get_mut(to) {
-            link.unflushed.extend(link.riders.offer(message, Instant::now()));
+            link.unflushed.extend(link.piggybacked.offer(message, Instant::now()));
         }
     }
 
     /// When [`Self::flush`] must be called again, for messages that it has kept.
-    pub fn riders_due(&self) -> Option<Instant> {
-        self.by_name.values().filter_map(|link| link.riders.due()).min()
+    pub fn piggybacked_due(&self) -> Option<Instant> {
+        self.by_name.values().filter_map(|link| link.piggybacked.due()).min()
     }
 
-    /// Writes the messages of a round, or has the sender thread do so. Messages [ride](super::riders) with
+    /// Writes the messages of a round, or has the sender thread do so. Messages [piggyback](super::piggyback) on
     /// others only if the node `is_busy`, and so can flush again in time.
     pub fn flush(&mut self, is_busy: bool) {
         let now = Instant::now();
         let is_due = |due: Instant| due <= now || !is_busy;
-        let has_mail =
-            |link: &&mut Link| !link.unflushed.is_empty() || link.riders.due().is_some_and(is_due);
+        let has_mail = |link: &&mut Link| {
+            !link.unflushed.is_empty() || link.piggybacked.due().is_some_and(is_due)
+        };
         let mut bytes = 0;
         let mut due = Vec::new();
         for link in self.by_name.values_mut().filter(has_mail) {
@@ -218,9 +219,10 @@ impl Link {
     fn enqueue(&mut self, queue_bytes_max: usize, is_busy: bool) -> Option<(Waker, usize)> {
         let mut guard = self.shared.queues.lock();
         let carriers = if is_busy { &self.unflushed[..] } else { &[] };
-        let riders = self.riders.board(carriers, guard.as_ref().map_or(0, |it| it.bulk.bytes));
+        let piggybacked =
+            self.piggybacked.take(carriers, guard.as_ref().map_or(0, |it| it.bulk.bytes));
         for (is_bulk, message) in
-            self.unflushed.drain(..).map(|it| (it.is_bulk(), it)).chain(riders)
+            self.unflushed.drain(..).map(|it| (it.is_bulk(), it)).chain(piggybacked)
         {
             let Queues { control, bulk, .. } = guard.as_mut()?;
             let queue = if is_bulk { bulk } else { control };

@@ -10,12 +10,15 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tidemark_kv::ChangeStandbys;
+use tidemark_kv::auth::{Policy, Standbys};
 use tidemark_log::Position;
-use tidemark_replica::{ClusterConfig, DiskId, Lineage, Name, Replica, Secret};
+use tidemark_replica::{ClusterConfig, DiskId, Lineage, Name, Replica, Secret, is_same_address};
 use tokio::sync::watch;
 
 use super::occupants::ProcessId;
 use super::protocol::Protocol;
+use super::standby_keys::{self, ShownCertificates};
 use crate::config::Address;
 use crate::net::tls::PeerCertificate;
 
@@ -57,7 +60,7 @@ impl Peer {
 /// The names that a node knows.
 #[derive(Debug, Default)]
 pub(crate) struct Roster {
-    /// This rises with each change of the membership.
+    /// This rises with each change of the membership or of the standbys.
     version: u64,
     /// The peer addresses of the members, and of the names in `--initial-cluster`.
     addresses: BTreeMap<Name, String>,
@@ -77,15 +80,21 @@ pub(crate) struct Roster {
     pub to_invite: Vec<String>,
     leader: Option<Name>,
     is_halted: bool,
+    standbys: Arc<Standbys>,
+    /// All the rosters of a process share these.
+    shown: Arc<ShownCertificates>,
 }
 
 impl Roster {
-    fn of(replica: &Replica, version: u64) -> Self {
+    /// The roster that follows this one.
+    fn next(&self, replica: &Replica, standbys: &Arc<Standbys>) -> Self {
         let membership = &replica.identity().membership;
         let members = membership.members.iter();
         let seat = members.clone().find(|member| member.name == replica.identity().name);
         Self {
-            version,
+            version: self.version + 1,
+            standbys: standbys.clone(),
+            shown: self.shown.clone(),
             seat: seat.map(|member| member.peer_address.clone()),
             live_cluster: replica
                 .identity()
@@ -145,7 +154,8 @@ impl Roster {
     }
 
     /// A peer may use a name only if its certificate is valid for the host of that name's address.
-    /// If the certificate also carries the names of members, it may use only one of those.
+    /// If the certificate also carries the names of members, it may use only one of those. If it is
+    /// [a standby's](standby_keys), it may use only that standby's name.
     ///
     /// The authority signs for every member, past and present. Without this rule, a removed member
     /// could give a present member's name, and have all of that member's power. A name that has no
@@ -154,6 +164,10 @@ impl Roster {
         if peer.passed_version.load(Relaxed) != self.version {
             self.check_name_at(peer, self.address_of(&peer.name))?;
             peer.passed_version.store(self.version, Relaxed);
+            if let Some(certificate) = peer.certificate.as_ref().filter(|_| self.lists(&peer.name))
+            {
+                self.shown.note(&peer.name, certificate);
+            }
         }
         Ok(())
     }
@@ -163,6 +177,15 @@ impl Roster {
         let Peer { name, certificate: Some(certificate), .. } = peer else { return Ok(()) };
         if let Some(address) = address {
             check_host(name, certificate, address)?;
+        }
+        if let Some(owner) = standby_keys::other_owner(&self.standbys, name, certificate) {
+            return Err(refusal(
+                name,
+                &format!(
+                    "that name: it belongs to the standby {owner}. Give {name} a certificate of its own, or admit \
+                     that key again with `tidemark standby add --shared-key`"
+                ),
+            ));
         }
         if certificate.carries_name(name) {
             return Ok(());
@@ -196,13 +219,39 @@ impl Roster {
     ///
     /// The seat of a newly added member goes to the node that gives the seat's address. Without
     /// this rule, a removed member could claim that seat before its owner does.
+    ///
+    /// A removed standby may give only the address in `--initial-cluster`, and only while there is no leader to give it a seat.
+    /// The members were admitted for a move, and removed after it. If a seed of that cluster refused them, no cluster would
+    /// form that could admit them again.
     pub fn check_claimed_address(&self, peer: &Peer, address: &str) -> io::Result<()> {
         match &peer.certificate {
             Some(certificate) if !self.is_member(&peer.name) => {
+                let may_found = self.live_cluster.is_none()
+                    && self.address_of(&peer.name).is_some_and(|it| is_same_address(it, address));
+                if !may_found && standby_keys::is_withdrawn(&self.standbys, &peer.name, certificate)
+                {
+                    let what = "a new seat: it is that of a removed standby. Admit it again, or give it a new key";
+                    return Err(refusal(&peer.name, what));
+                }
                 check_host(&peer.name, certificate, address)
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether that change would make the members refuse one of themselves, as far as this node knows their certificates.
+    ///
+    /// All members have one certificate, and root admits a standby with it. They would stop hearing each other.
+    pub fn would_shut_out_member(
+        &self,
+        change: &ChangeStandbys,
+        (own_name, own): (&Name, Option<PeerCertificate>),
+    ) -> bool {
+        own.inspect(|own| self.shown.note(own_name, own));
+        let mut after = Standbys::clone(&self.standbys);
+        change.apply_to(&mut after);
+        let before = self.shown.shut_out_by(&self.standbys);
+        self.shown.shut_out_by(&after).iter().any(|it| self.is_member(it) && !before.contains(it))
     }
 }
 
@@ -227,14 +276,23 @@ pub(crate) struct RosterPublisher {
     /// Identifies the membership that `current` was made from, whether the node had halted, and
     /// its leader.
     made_from: (Option<ClusterConfig>, Position, bool, Option<DiskId>),
+    standbys: Arc<Standbys>,
     shared: watch::Sender<Arc<Roster>>,
 }
 
 impl RosterPublisher {
-    pub fn new(replica: &Replica) -> Self {
-        let current = Arc::new(Roster::of(replica, 0));
+    pub fn new(replica: &Replica, policy: &Policy) -> Self {
+        let standbys = policy.standbys().clone();
+        let current = Arc::new(Roster::default().next(replica, &standbys));
         let shared = watch::Sender::new(current.clone());
-        Self { current, made_from: membership_id(replica), shared }
+        Self { current, made_from: membership_id(replica), standbys, shared }
+    }
+
+    /// Takes the policy that the state has applied. A damaged state does not make the node forget a standby's key.
+    pub fn note_policy(&mut self, policy: &Policy) {
+        if policy.is_readable() && !Arc::ptr_eq(&self.standbys, policy.standbys()) {
+            self.standbys = policy.standbys().clone();
+        }
     }
 
     pub fn subscribe(&self) -> SharedRoster {
@@ -246,9 +304,10 @@ impl RosterPublisher {
         // An empty disk has no membership, and may learn from its peers that a name has moved.
         let has_new_addresses = replica.identity().membership.cluster.is_none()
             && self.current.addresses != replica.listed_addresses();
-        if self.made_from != membership_id(replica) || has_new_addresses {
+        let has_new_standbys = !Arc::ptr_eq(&self.standbys, &self.current.standbys);
+        if self.made_from != membership_id(replica) || has_new_addresses || has_new_standbys {
             self.made_from = membership_id(replica);
-            self.current = Arc::new(Roster::of(replica, self.current.version + 1));
+            self.current = Arc::new(self.current.next(replica, &self.standbys));
             self.shared.send_replace(self.current.clone());
         }
         &self.current
@@ -268,6 +327,8 @@ fn membership_id(replica: &Replica) -> (Option<ClusterConfig>, Position, bool, O
 #[cfg(test)]
 mod tests {
     use rcgen::{CertificateParams, DnType, KeyPair};
+
+    use tidemark_kv::auth::Admitted;
 
     use super::*;
 
@@ -336,6 +397,78 @@ mod tests {
         roster.addresses.insert("n5".into(), "c.example:1".to_owned());
         roster.version += 1;
         roster.check_name(&squatter).unwrap_err();
+    }
+
+    fn admission(name: &str, holder: &Peer) -> ChangeStandbys {
+        let keys = vec![holder.certificate.as_ref().unwrap().key_hash().to_vec().into()];
+        let standby = Some(Admitted { name: name.to_owned(), keys });
+        ChangeStandbys { standby, ..ChangeStandbys::default() }
+    }
+
+    fn apply(roster: &mut Roster, change: &ChangeStandbys) {
+        change.apply_to(Arc::make_mut(&mut roster.standbys));
+        roster.version += 1;
+    }
+
+    #[test]
+    fn a_standbys_key_has_only_the_names_that_it_was_admitted_under() {
+        let (mut roster, holder) = (roster(), peer("n1", "any", &["a.example"]));
+        let named = |name| Peer::new(name, DiskId(1), holder.process, holder.certificate.clone());
+        let allowed = |roster: &Roster| {
+            ["n1", "n2", "s1"].map(|it| roster.check_name(&named(it.into())).is_ok())
+        };
+        let may_claim = |roster: &Roster| {
+            roster.check_claimed_address(&named("s1".into()), "a.example:4").is_ok()
+        };
+        roster.check_name(&holder).unwrap();
+        apply(&mut roster, &admission("s1", &holder));
+        roster.check_name(&holder).unwrap_err();
+        assert_eq!((allowed(&roster), may_claim(&roster)), ([false, false, true], true));
+
+        // Neither a new key nor a removal frees it.
+        apply(&mut roster, &admission("s1", &peer("s1", "any", &["a.example"])));
+        apply(&mut roster, &ChangeStandbys { is_removal: true, ..admission("s1", &holder) });
+        assert_eq!((allowed(&roster), may_claim(&roster)), ([false, false, true], false));
+        // A renewal with a key that was never admitted is known by its name.
+        roster.check_name(&peer("n1", "s1", &["a.example"])).unwrap_err();
+        roster.check_name(&peer("n1", "s1", &["a.example", "n1"])).unwrap();
+
+        // A promotion has made n2 a voter, or will make it a standby.
+        apply(&mut roster, &admission("n2", &holder));
+        assert_eq!(allowed(&roster), [false, true, true]);
+        apply(&mut roster, &ChangeStandbys { is_shared: true, ..admission("s2", &holder) });
+        assert_eq!((allowed(&roster), may_claim(&roster)), ([true; 3], true));
+    }
+
+    #[test]
+    fn a_removed_standby_may_found_a_cluster_with_a_seed_and_take_no_later_seat() {
+        let (mut seed, founder) = (roster(), peer("n2", "n2", &["a.example"]));
+        seed.members.retain(|_, name| *name != founder.name);
+        apply(&mut seed, &admission("n2", &founder));
+        apply(&mut seed, &ChangeStandbys { is_removal: true, ..admission("n2", &founder) });
+        seed.check_claimed_address(&founder, "a.example:2").unwrap();
+        seed.check_claimed_address(&founder, "a.example:4").unwrap_err();
+        seed.live_cluster = Some(1);
+        seed.check_claimed_address(&founder, "a.example:2").unwrap_err();
+    }
+
+    #[test]
+    fn no_admission_makes_the_members_refuse_each_other() {
+        let [own, other, standby] = [("n1", "any"), ("n2", "ledger"), ("s1", "any")]
+            .map(|it| peer(it.0, it.1, &["a.example"]));
+        let roster = roster();
+        roster.check_name(&other).unwrap();
+        for (change, is_refused) in [
+            (admission("s1", &standby), false),
+            (admission("s1", &own), true),
+            (admission("s1", &other), true),
+            (admission("ledger", &standby), true),
+            (admission("n2", &other), false),
+            (ChangeStandbys { is_shared: true, ..admission("s1", &own) }, false),
+        ] {
+            let own = (&own.name, own.certificate.clone());
+            assert_eq!(roster.would_shut_out_member(&change, own), is_refused, "{change:?}");
+        }
     }
 
     #[test]

@@ -505,8 +505,46 @@ mod tests {
         (threads, pool.shared.computing_max)
     }
 
+    /// No job ends, and the test says what the pool's threads would. So every count is exact.
     #[test]
     fn only_jobs_that_sleep_get_many_threads() {
+        let helpers = (&Watchdog::default(), &Standby::start().unwrap());
+        let mut pool = Pool::new("jobs", 1000, Calls { is_unbounded: false }, helpers, u64::MAX);
+        Arc::get_mut(&mut pool.shared).unwrap().computing_max = 3;
+        let (shared, (report, reported), mut resumes) =
+            (pool.shared.clone(), mpsc::channel(), Vec::new());
+        let mut submit = |count, now| {
+            for _ in 0..count {
+                let ((resume, resumed), report) = (mpsc::channel::<()>(), report.clone());
+                resumes.push(resume);
+                pool.push(Box::new(move |_| {
+                    _ = report.send(());
+                    _ = resumed.recv();
+                }));
+            }
+            pool.submit(now);
+        };
+        let expect_threads = |new, all| {
+            (0..new).for_each(|_| reported.recv_timeout(crate::fixture::PATIENCE).unwrap());
+            let state = shared.state.lock();
+            assert_eq!(state.threads, all);
+            state.last_activity
+        };
+
+        submit(20, Instant::now());
+        (0..10).for_each(|_| shared.follow_slow_job(false, Instant::now() + 2 * SLOW));
+        let last_activity = expect_threads(3, 3);
+        submit(1, last_activity + 2 * SLOW);
+        expect_threads(0, 3);
+
+        shared.follow_slow_job(true, Instant::now() + Duration::from_hours(1));
+        let last_activity = expect_threads(2, 5);
+        submit(1, last_activity + 2 * SLOW);
+        expect_threads(1, 6);
+    }
+
+    #[test]
+    fn the_threads_tell_a_job_that_sleeps_from_one_that_computes() {
         let (sleeping, max) = threads_for(|| thread::sleep(Duration::from_millis(50)));
         assert!(sleeping > max, "{sleeping}");
         let compute = || {

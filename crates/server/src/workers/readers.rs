@@ -335,7 +335,8 @@ impl Work for Drafter {
     /// It posts the result at once, since the next job may take long.
     fn run(&self, drafting: Self::Job, progress: &dyn Fn(usize)) -> Option<()> {
         // Leases end on time, however short memory is.
-        let _job = (!drafting.is_chore()).then(|| self.headroom.begin_job(|| progress(0)));
+        let _job =
+            (!drafting.is_background_task()).then(|| self.headroom.begin_job(|| progress(0)));
         let draft = Box::new(drafting.run(&self.store.view(), progress));
         self.mailbox.post(ReaderEvent::Drafted(drafting, draft));
         None

@@ -36,6 +36,8 @@ pub(super) struct BlobCatalog {
     next_number: AtomicU64,
     /// The highest horizon that a repair has had to wait for.
     pub awaited_horizon: AtomicU64,
+    /// How many values requests have read from the files.
+    pub file_reads: AtomicU64,
     is_closed: AtomicBool,
 }
 
@@ -83,6 +85,7 @@ impl BlobCatalog {
             adding: Mutex::default(),
             next_number: list.next_number.into(),
             awaited_horizon: 0.into(),
+            file_reads: 0.into(),
             is_closed: false.into(),
         }
     }
@@ -156,6 +159,11 @@ impl BlobCatalog {
 
     pub fn files(&self) -> Arc<[Arc<BlobFile>]> {
         self.contents.read().files.clone()
+    }
+
+    /// The size of all blob files.
+    pub fn disk_bytes(&self) -> u64 {
+        self.files().iter().map(|it| it.record().disk_bytes()).sum()
     }
 
     pub fn buffers(&self) -> Vec<Arc<BlobBuffer>> {

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_disk::{AlignedBuf, BLOCK, Disk, File, OpenMode};
+use tidemark_disk::{AlignedBuf, BLOCK, Disk, File, OnMiss, OpenMode};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
@@ -158,6 +158,14 @@ impl BlobFile {
             }
         }
         Ok(())
+    }
+
+    /// Finds a blob, and has the kernel begin to read it. Any fault is left to [`Self::read`].
+    pub fn start_read(&self, id: ValueId) {
+        let Ok(files) = self.files() else { return };
+        let Ok(Some(slot)) = self.find(&*files.slots, id, &mut Vec::new()) else { return };
+        let read = || self.read_run(&*files.values, &[slot]).is_ok();
+        tidemark_disk::without_waiting(OnMiss::StartRead, read);
     }
 
     /// Like [`Self::read`], with few large reads that bypass the page cache. A transfer would otherwise push out

@@ -1,8 +1,7 @@
 //! Moves blobs from memory to blob files, by sharing a segment of the log or else by copying them.
 
-use std::collections::VecDeque;
-use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tidemark_log::{Index, SealedSegment};
@@ -10,7 +9,9 @@ use tidemark_scheduler::Class;
 
 use super::buffer::Blob;
 use super::catalog::BlobCatalog;
+use super::file::BlobFile;
 use super::list::{BlobRecord, VALUES, file_name};
+use super::page_cache::{NewestFiles, Usage};
 use super::segment;
 use super::writer::{BlobWriter, Pace};
 use crate::config::ramp;
@@ -22,9 +23,8 @@ const DENSITY_MIN: f64 = 0.6;
 /// Flushes the buffers of a catalog. Any thread may call it, and one at a time does the work.
 pub(super) struct BlobFlusher {
     catalog: Arc<BlobCatalog>,
-    /// The paths and sizes of the newest `.values` files, which are left in the page cache. The
-    /// thread that flushes holds this lock, and takes it before any lock of the catalog.
-    cached: Mutex<VecDeque<(PathBuf, u64)>>,
+    /// The thread that flushes holds this lock, and takes it before any lock of the catalog.
+    cached: Mutex<NewestFiles>,
 }
 
 /// The next entries to flush.
@@ -110,10 +110,7 @@ impl BlobFlusher {
             };
             let files: Vec<_> =
                 records.into_iter().map(|record| self.catalog.file_for(record)).collect();
-            for file in &files {
-                cached.push_back((file.values_path().to_owned(), file.record().values.size));
-            }
-            self.evict_oldest(&mut cached);
+            self.evict_unwanted(&mut cached, &files);
             let done = buffers.partition_point(|buffer| buffer.last <= last);
             self.catalog.finish_flush(files, last, &buffers[..done]);
         }
@@ -172,17 +169,15 @@ impl BlobFlusher {
         Ok(records)
     }
 
-    /// Drops older blob files from the page cache. They would push out the rows, which every write
-    /// reads. A growing cache also makes the sockets use fresh memory, for which a virtual machine
-    /// may have to wait.
-    fn evict_oldest(&self, cached: &mut VecDeque<(PathBuf, u64)>) {
+    /// Drops from the page cache what should make way for the `new` files.
+    fn evict_unwanted(&self, cached: &mut NewestFiles, new: &[Arc<BlobFile>]) {
         let context = self.catalog.context();
-        let mut bytes: u64 = cached.iter().map(|(_, size)| size).sum();
-        while bytes > context.config.cached_value_bytes
-            && let Some((path, size)) = cached.pop_front()
-        {
-            bytes -= size;
-            if let Some(deleter) = context.deleter.upgrade() {
+        let new = new.iter().map(|it| (it.values_path().to_owned(), it.record().values.size));
+        let reads = self.catalog.file_reads.load(Relaxed);
+        let usage = Usage { disk_bytes: self.catalog.disk_bytes(), reads };
+        let unwanted = cached.add(new.collect(), usage, &context.config);
+        if let Some(deleter) = context.deleter.upgrade() {
+            for path in unwanted {
                 deleter.evict(path);
             }
         }

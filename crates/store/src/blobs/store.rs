@@ -5,9 +5,10 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use tidemark_disk::{OpenMode, RealDisk};
+use tidemark_disk::{OnMiss, OpenMode, RealDisk};
 use tidemark_kv::ValueId;
 use tidemark_log::Index;
 
@@ -29,6 +30,10 @@ use crate::files::checksum::FileInfo;
 use crate::files::durable;
 use crate::slot::SlotChecker;
 
+/// A blob that takes longer has probably waited for the disk, and so will the request's next ones.
+const CACHED_READ_TIME_MAX: Duration = Duration::from_micros(60);
+const READS_AHEAD_MAX: usize = 16;
+
 /// The blobs of one database. It starts no thread: its owner calls [`Self::flush_due`] and
 /// [`Self::collect_garbage`] in the background.
 pub(crate) struct BlobStore {
@@ -36,6 +41,8 @@ pub(crate) struct BlobStore {
     flusher: BlobFlusher,
     horizon: Horizon,
     open_files: OpenFiles,
+    /// One request at a time reads ahead. Many fill the disk's queue anyway, and the log's fsyncs wait behind that.
+    reading_ahead: Mutex<()>,
     replaced_bytes: AtomicU64,
     /// Is held by whoever removes files from the catalog.
     collecting: Mutex<Run>,
@@ -108,6 +115,7 @@ impl BlobStore {
             catalog,
             horizon: Horizon::new(through),
             open_files,
+            reading_ahead: Mutex::default(),
             replaced_bytes: 0.into(),
             collecting: Mutex::default(),
         }
@@ -147,7 +155,9 @@ impl BlobStore {
         check_in_row: CheckInRow<'_>,
     ) -> Result<(), StoreError> {
         wanted.sort_unstable_by_key(|wanted| wanted.id);
+        let mut started = 0_usize;
         while let Some(id) = wanted.first().map(|wanted| wanted.id) {
+            let began = (wanted.len() > 2 && started == 0).then(Instant::now);
             let missing = || StoreError::damaged(self.catalog.path(), format!("{id:?} is missing"));
             let done = match self.catalog.locate(id).ok_or_else(missing)? {
                 Location::Buffered(blob) => {
@@ -163,12 +173,39 @@ impl BlobStore {
                         tidemark_disk::may_wait().at(self.catalog.path())?;
                         Repair { catalog: &self.catalog }.read(&file, wanted, check_in_row)?;
                     }
+                    self.catalog.file_reads.fetch_add(count as u64, Relaxed);
                     count
                 }
             };
             wanted = &mut wanted[done..];
+            started = started.saturating_sub(done);
+            if began.is_some_and(|it| it.elapsed() > CACHED_READ_TIME_MAX * done as u32) {
+                started = wanted.len().min(READS_AHEAD_MAX);
+                self.start_reads(&wanted[..started]);
+            }
         }
         Ok(())
+    }
+
+    /// Has the disk read the slots of these blobs all at once, and then the blobs. In turn, each would wait for it twice.
+    pub fn start_reads(&self, wanted: &[BlobRead<'_>]) {
+        let turn = tidemark_disk::on_miss().is_none().then(|| self.reading_ahead.try_lock());
+        let Some(_turn) = turn.flatten() else { return };
+        let in_file = |wanted: &BlobRead<'_>| match self.catalog.locate(wanted.id)? {
+            Location::InFile(file) => {
+                self.open_files.keep_open(&file).ok().map(|()| (file, wanted.id))
+            }
+            Location::Buffered(_) => None,
+        };
+        let mut blobs: Vec<_> = wanted.iter().filter_map(in_file).collect();
+        // The others of a file may be its neighbours, which share a read.
+        blobs.dedup_by(|(file, _), (earlier, _)| Arc::ptr_eq(file, earlier));
+        for (file, id) in &blobs {
+            tidemark_disk::without_waiting(OnMiss::StartRead, || file.start_read(*id));
+        }
+        for (file, id) in &blobs {
+            file.start_read(*id);
+        }
     }
 
     /// Flushes the blobs of sealed segments, and the others too if they take too much memory.
@@ -405,7 +442,7 @@ impl BlobStore {
 
     /// The size of all blob files.
     pub fn disk_bytes(&self) -> u64 {
-        self.catalog.files().iter().map(|file| file.record().disk_bytes()).sum()
+        self.catalog.disk_bytes()
     }
 
     pub fn is_closed(&self) -> bool {

@@ -1,8 +1,8 @@
 //! Finds the blob files that the new rows vouch for, so that the donor need not list their values.
 //!
 //! A row has the id, the length and the check of its blob. So rows that are known to be the donor's say all
-//! that its list would. A file is *vouched for* if its slots without tombstones [add up](Tally) to what those rows
-//! refer to among its entries. Any other file is compared with the donor's list, as if there were no rows.
+//! that its list would. A file is *vouched for* if its slots without old tombstones [add up](Tally) to what those rows
+//! refer to among its entries, and what the update has replaced there. So the slots are read beside the rows. Any other file is compared with the donor's list, as if there were no rows.
 
 use std::ops::RangeInclusive;
 
@@ -23,6 +23,19 @@ pub(crate) struct Survey<'a> {
     pub(super) rows: Option<KnownRows<'a>>,
 }
 
+/// For each file of a survey, the sum of the slots that had no tombstones before the update. It is `None` unless the
+/// file seems sound, and all of those have checks.
+#[derive(Clone)]
+pub(crate) struct SlotSums(Vec<Option<Sum>>);
+
+/// The blobs that an update of the rows has met.
+pub(crate) struct UpdatedBlobs {
+    /// Those of the new rows.
+    pub referenced: Tally,
+    /// Those of the old rows that it has replaced or deleted. These are its only new tombstones.
+    pub replaced: Tally,
+}
+
 /// The rows of the new database, if they are here before its values.
 pub(super) struct KnownRows<'a> {
     referenced: Tally,
@@ -39,7 +52,7 @@ impl<'a> Survey<'a> {
         self.index
     }
 
-    /// The size of the slots that [`Self::compare_with_rows`] reads.
+    /// The size of the slots that [`Self::add_up_slots`] reads.
     pub fn slot_bytes(&self) -> u64 {
         self.candidates.iter().map(|it| it.file.record().slots.size).sum()
     }
@@ -52,41 +65,66 @@ impl<'a> Survey<'a> {
         Tally::new(ends)
     }
 
-    /// Takes the [`Self::tally`] of the new rows, and their tombstones. It reads all slots.
-    pub fn compare_with_rows(
-        &mut self,
-        referenced: Tally,
-        replaced: Replaced<'a>,
+    /// Reads all slots, while `is_wanted`. `replaced` has the tombstones from before the update.
+    pub fn add_up_slots(
+        &self,
+        replaced: Replaced<'_>,
         pass: &Pass<'_>,
-    ) -> Result<(), StoreError> {
-        let compare = |vouched: &mut Vec<_>, candidate: &Candidate<'_>| {
+        is_wanted: &(dyn Fn() -> bool + Sync),
+    ) -> Result<SlotSums, StoreError> {
+        let add_up = |sums: &mut Vec<_>, (place, candidate): (usize, &Candidate<'_>)| {
+            if !is_wanted() {
+                return Err(StoreError::donor("the update of the rows has failed"));
+            }
             let scheduler = &candidate.catalog.context().config.scheduler;
             scheduler.take(Class::Proof, candidate.file.record().slots.size as usize);
-            let place = referenced.place_of(candidate.last);
-            let live = unreplaced_slots(&candidate.file, candidate.last, replaced).ok();
-            let live = live.filter(|it| is_vouched_for(candidate, it, referenced.sums()[place]));
-            vouched.extend(live.map(|live| (place, live.iter().map(|it| u64::from(it.len)).sum())));
+            let slots = unreplaced_slots(&candidate.file, candidate.last, replaced).ok();
+            let slots =
+                slots.filter(|it| it.iter().all(Slot::has_check) && candidate.seems_sound());
+            sums.push((place, slots.map(Sum::of)));
             Ok(())
         };
+        let files = self.candidates.iter().enumerate();
+        let files = files.map(|it| (it.1.file.record().slots.size, it));
+        let mut sums = vec![None; self.candidates.len()];
+        for (place, sum) in pass.run_beside(files, Vec::new, add_up)?.concat() {
+            sums[place] = sum;
+        }
+        Ok(SlotSums(sums))
+    }
+
+    /// Compares the `slots` with the `blobs` of the update, whose spans are those of [`Self::tally`]. `replaced` has
+    /// the tombstones from after it.
+    pub fn compare_with_rows(
+        &mut self,
+        slots: &SlotSums,
+        blobs: UpdatedBlobs,
+        replaced: Replaced<'a>,
+    ) {
+        assert_eq!(slots.0.len(), self.candidates.len(), "the sums are of this survey");
+        let referenced = blobs.referenced;
         let mut vouched_bytes = vec![None; referenced.sums().len()];
-        let files = self.candidates.iter().map(|it| (it.file.record().slots.size, it));
-        for (place, bytes) in pass.run(files, Vec::new, compare)?.concat() {
-            vouched_bytes[place] = Some(bytes);
+        for (candidate, slots) in self.candidates.iter().zip(&slots.0) {
+            let place = referenced.place_of(candidate.last);
+            let live = referenced.sums()[place];
+            if slots.is_some_and(|it| is_vouched_for(it, live, blobs.replaced.sums()[place])) {
+                vouched_bytes[place] = Some(live.bytes);
+            }
         }
         let listed = referenced.emptied();
         self.rows = Some(KnownRows { referenced, replaced, vouched_bytes, listed });
-        Ok(())
     }
 }
 
-/// The rows vouch only for a sound file whose `live` slots are exactly the blobs that they refer to.
+/// The rows vouch only for a file each of whose `slots` is either `referenced` by them, or newly `replaced`. No two
+/// slots have one id, so no blob is both, and those without tombstones are now exactly the rows' blobs.
 ///
 /// A fetch that failed has left Alice's record from a cluster that was since rolled back. Bob's has the same id
 /// and length. If only those were compared, his row would be installed over her bytes.
-fn is_vouched_for(candidate: &Candidate<'_>, live: &[Slot], referenced: Sum) -> bool {
-    let sum = Sum::of(live.iter().copied());
-    mutant!(VouchWithoutChecks => return sum.has_ids_of(referenced));
-    sum == referenced && live.iter().all(Slot::has_check) && candidate.seems_sound()
+fn is_vouched_for(slots: Sum, referenced: Sum, replaced: Sum) -> bool {
+    let expected = referenced.plus(replaced);
+    mutant!(VouchWithoutChecks => return slots.has_ids_of(expected));
+    slots == expected
 }
 
 impl KnownRows<'_> {

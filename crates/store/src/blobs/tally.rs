@@ -1,7 +1,7 @@
 //! Adds up the blobs that rows refer to, so that they can be compared with blob files without a list of either.
 //!
 //! Rows are in the order of their keys, blobs in that of their ids, and a billion of either do not fit in
-//! memory. A sum depends on no order, and takes 24 bytes for each blob file.
+//! memory. A sum depends on no order, and takes 32 bytes for each blob file.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -22,6 +22,8 @@ pub(crate) type Replaced<'a> =
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Sum {
     pub count: u64,
+    /// Of their lengths.
+    pub bytes: u64,
     /// Of their ids and lengths.
     hash: u64,
     /// Of their checks, which an old row lacks.
@@ -33,14 +35,15 @@ impl Sum {
         let of_one = |blob: Slot| {
             let bytes = [blob.id.index.0, blob.id.ordinal.into(), blob.len.into()];
             let hash = xxh3_64(bytes.map(u64::to_le_bytes).as_flattened());
-            Self { count: 1, hash, checks: blob.check() }
+            Self { count: 1, bytes: blob.len.into(), hash, checks: blob.check() }
         };
         blobs.into_iter().map(of_one).fold(Self::default(), Self::plus)
     }
 
-    fn plus(self, other: Self) -> Self {
+    pub fn plus(self, other: Self) -> Self {
         Self {
             count: self.count + other.count,
+            bytes: self.bytes + other.bytes,
             hash: self.hash.wrapping_add(other.hash),
             checks: self.checks.wrapping_add(other.checks),
         }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_kv::auth::Policy;
 use tidemark_kv::{
-    Clears, Cost, History, Keys, Membership, Meta, Meter, OnMiss, Opening, Progress, Quarantine,
-    Refusal, Row, Span, Table, Undo, UndoCursor, ValueId, View, Visitor,
+    Cost, History, Keys, Membership, Meta, Meter, OnMiss, Opening, Progress, Quarantine,
+    RangeTombstones, Refusal, Row, Span, Table, Undo, UndoCursor, ValueId, View, Visitor,
 };
 use tidemark_log::{Index, Position};
 use tidemark_mutant::mutant;
@@ -48,8 +48,8 @@ struct Inner {
     renumbering: Arc<Renumbering>,
     policy: Policy,
     holes: Holes,
-    /// A state whose clears or users cannot be read still opens, so that it can be mended. It shows no row.
-    clears: Result<Clears, StoreError>,
+    /// A state whose range tombstones or users cannot be read still opens, so that it can be mended. It shows no row.
+    range_tombstones: Result<RangeTombstones, StoreError>,
 }
 
 /// A view holds the horizon at its floor, and not at what it has applied.
@@ -73,7 +73,7 @@ impl StoreView {
         progress: Progress,
         renumbering: Arc<Renumbering>,
         policy: Policy,
-        clears: Result<Clears, StoreError>,
+        range_tombstones: Result<RangeTombstones, StoreError>,
     ) -> Self {
         let retention = database.retention.lock();
         let (floor, undo_lacks_through) =
@@ -93,7 +93,7 @@ impl StoreView {
             renumbering,
             policy,
             holes,
-            clears,
+            range_tombstones,
         }))
     }
 
@@ -104,17 +104,17 @@ impl StoreView {
             progress,
             Arc::default(),
             Policy::default(),
-            Ok(Clears::default()),
+            Ok(RangeTombstones::default()),
         );
         let record = view.get(layout::RENUMBERING_KEY)?;
         let renumbering = Renumbering::decode(record.as_deref().unwrap_or_default());
         let renumbering = renumbering.ok_or_else(|| view.corrupt_record())?;
-        let (policy, clears) = match view.read_policy() {
-            Ok(policy) => (policy, view.read_clears()),
+        let (policy, range_tombstones) = match view.read_policy() {
+            Ok(policy) => (policy, view.read_range_tombstones()),
             Err(error) if error.is_damage() => (Policy::unreadable(), Err(error)),
             Err(error) => return Err(error),
         };
-        Ok(Self::new(database, progress, renumbering.into(), policy, clears))
+        Ok(Self::new(database, progress, renumbering.into(), policy, range_tombstones))
     }
 
     /// In a seed: the records among which its rescue could not read.
@@ -140,25 +140,32 @@ impl StoreView {
         Ok(policy)
     }
 
-    fn read_clears(&self) -> Result<Clears, StoreError> {
-        let (first, end) = (row_key(Table::Clears, &[]), table_end(Table::Clears));
+    fn read_range_tombstones(&self) -> Result<RangeTombstones, StoreError> {
+        let (first, end) =
+            (row_key(Table::RangeTombstones, &[]), table_end(Table::RangeTombstones));
         let mut records = self.0.counted.records.cursor(&first, &end, Purpose::Background);
-        let mut clears = Clears::default();
+        let mut range_tombstones = RangeTombstones::default();
         while let Some((key, bytes)) = records.next()? {
             let Row { key, meta, value } = self.row(key, bytes)?;
-            clears.write(meta.value_id().index, key, value).ok_or_else(|| self.corrupt_record())?;
+            range_tombstones
+                .write(meta.value_id().index, key, value)
+                .ok_or_else(|| self.corrupt_record())?;
         }
-        Ok(clears)
+        Ok(range_tombstones)
     }
 
-    /// Fails the database if its clears or its users could not be read when it was opened.
+    /// Fails the database if its range tombstones or its users could not be read when it was opened.
     pub(crate) fn check_opened_whole(&self) -> Result<(), StoreError> {
-        self.0.clears.as_ref().map(drop).map_err(|error| self.database().rocks.fail(error.clone()))
+        self.0
+            .range_tombstones
+            .as_ref()
+            .map(drop)
+            .map_err(|error| self.database().rocks.fail(error.clone()))
     }
 
-    /// Its clears, from which those of the next view are made.
-    pub(crate) fn known_clears(&self) -> Result<Clears, StoreError> {
-        self.0.clears.clone()
+    /// Its range tombstones, from which those of the next view are made.
+    pub(crate) fn known_range_tombstones(&self) -> Result<RangeTombstones, StoreError> {
+        self.0.range_tombstones.clone()
     }
 
     /// Whether a flush has replaced some of its memtables, or there are better counts.
@@ -292,8 +299,8 @@ impl Keys for StoreView {
         }
     }
 
-    fn clears(&self) -> &Clears {
-        self.0.clears.as_ref().unwrap_or(Clears::NONE)
+    fn range_tombstones(&self) -> &RangeTombstones {
+        self.0.range_tombstones.as_ref().unwrap_or(RangeTombstones::NONE)
     }
 
     fn count_charging(&self, span: Span<'_>, meter: &Meter<'_>) -> Result<Option<u64>, Refusal> {

@@ -68,9 +68,9 @@ impl KeySpan {
                     is_for_large_deletes: false,
                 }
             });
-        let may_lack_clears = gaps.iter().any(layout::may_hold_clears);
+        let may_lack_range_tombstones = gaps.iter().any(layout::may_hold_range_tombstones);
         let all_keys = Self { first: Bytes::new(), last: None, is_for_large_deletes: true };
-        of_keys.chain(may_lack_clears.then_some(all_keys)).collect()
+        of_keys.chain(may_lack_range_tombstones.then_some(all_keys)).collect()
     }
 }
 
@@ -102,14 +102,14 @@ pub(crate) fn unreleased_spans(records: &dyn Records) -> Result<Vec<KeySpan>, St
 
 /// What a seed adds to its cluster's quarantine, given the `gaps` of its rescues and its record of `ended_leases`.
 ///
-/// A lease outlasts a gap unless both its row and its deadline may be in one. A gap in the clears may stand for
+/// A lease outlasts a gap unless both its row and its deadline may be in one. A gap in the range tombstones may stand for
 /// a lost quarantine.
 pub(crate) fn quarantine_of(gaps: &[Gap], ended_leases: &Quarantine) -> Quarantine {
     let ends = |span: KeySpan| (span.first, [&span.last.unwrap_or_default()[..], b"\0"].concat());
     let ends: Vec<_> = KeySpan::all_of(gaps).into_iter().map(ends).collect();
     let may_lack = |table| gaps.iter().any(|gap| may_hold_rows_of(table, gap));
     let may_lack_leases = (may_lack(Table::Leases) && may_lack(Table::Deadlines))
-        || gaps.iter().any(layout::may_hold_clears);
+        || gaps.iter().any(layout::may_hold_range_tombstones);
     let unread: Quarantine = ends.iter().map(|(key, end)| Span::new(key, end)).collect();
     unread.with_all_leases(may_lack_leases).union(ended_leases)
 }

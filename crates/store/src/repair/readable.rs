@@ -8,27 +8,25 @@
 
 mod relations;
 mod rewrite;
+mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rust_rocksdb::DB;
 use tempfile::TempDir;
 use tidemark_disk::{Disk, RealDisk};
 use tidemark_kv::auth::{Policy, locked_row};
 use tidemark_kv::lease::Age;
 use tidemark_kv::{
-    Clears, Effect, Effects, Membership, Progress, Quarantine, Table, Write, writes_of,
+    Effect, Effects, Membership, Progress, Quarantine, RangeTombstones, Table, Write, writes_of,
 };
 use tidemark_log::{Index, Position, Reader};
 
 pub use self::rewrite::Tail;
-use crate::blobs::{
-    BlobContext, BlobList, Copies, NO_CHECK, ReadBack, ReadableBlobs, Rows, Slot, Trust,
-};
+use crate::blobs::{BlobContext, BlobList, NO_CHECK, ReadBack, ReadableBlobs};
 use crate::config::StoreConfig;
 use crate::database::renumbering::Renumbering;
 use crate::database::{create_empty, open_rows};
@@ -149,126 +147,6 @@ impl ReadableState {
         state.find_lost_values().map(|()| state)
     }
 
-    /// Takes lost values, by their hashes, from the blob files in these `directories`. Returns whether it has
-    /// found any.
-    pub fn supply_from(&mut self, directories: &[PathBuf]) -> Result<bool, StoreError> {
-        self.supply_from_copies(|disk| Copies::in_directories(disk, directories))
-    }
-
-    /// Likewise from all that a node with the state in `path` would give its peers if it ran: its other database, and
-    /// what it has set aside there or beside its `log`.
-    pub fn supply_from_kept(
-        &mut self,
-        path: &Path,
-        log: Option<&Reader>,
-    ) -> Result<bool, StoreError> {
-        let databases = Self::databases_in(path)?.into_iter().flatten();
-        let others: Vec<_> = databases.filter(|it| it != self.context.directory.root()).collect();
-        self.supply_from_copies(|disk| {
-            Copies::in_directories(disk, &others)
-                .and(Copies::set_aside(&StateDirectory::new(path), log))
-        })
-    }
-
-    fn supply_from_copies(
-        &mut self,
-        copies: impl FnOnce(&Arc<dyn Disk>) -> Copies,
-    ) -> Result<bool, StoreError> {
-        let lost_before = self.lost_values.len();
-        if !self.blobs.has_all() {
-            let copies = copies(self.context.disk());
-            let checks = self.blobs.checks(&self.unreplaced(self.checks_in_rows()?)?, &copies);
-            self.blobs.supply_from(copies, checks, Trust::Hash);
-            self.find_lost_values()?;
-        }
-        Ok(self.lost_values.len() < lost_before)
-    }
-
-    /// Finds the lacking values, whose rows have these `checks`, in the logs. Any log but the one that holds the entry
-    /// which was applied last may be of another history, so its value must match the hash.
-    fn search_logs(&mut self, checks: &[Slot], logs: &[Reader], own_log: Option<usize>) {
-        let (blobs, checks) = (&mut self.blobs, checks.iter().copied());
-        for (at, log) in logs.iter().enumerate() {
-            if Some(at) == own_log {
-                let unhashed =
-                    checks.clone().map(|it| Slot::with_check(it.id, 0, it.len, NO_CHECK));
-                blobs.supply_from(Copies::in_log(log), unhashed, Trust::OwnHistory);
-            } else {
-                blobs.supply_from(Copies::in_log(log), checks.clone(), Trust::Hash);
-            }
-        }
-        // These may lie behind a bad record that has ended a log. Its repair moves those segments.
-        for log in logs {
-            if blobs.has_all() {
-                return;
-            }
-            let [own, beside] = log.logs_cut_off().map(|log| Copies::in_kept_logs([log]));
-            let (last, lost) =
-                (log.terms().last().index, checks.clone().filter(|it| blobs.is_lost(it.id)));
-            let cut_off =
-                own.load(lost.clone().filter(|it| it.id.index > last)).and(beside.load(lost));
-            blobs.supply_from(cut_off, checks.clone(), Trust::Hash);
-        }
-    }
-
-    /// Takes each lacking value that matches a hash anywhere in the database's own files.
-    ///
-    /// A crash leaves a file with the entries 1 to 20 beside rows of entry 10, and the replay writes 11 to 30. Only
-    /// the list said that the first ends at 10, and one that is made from the files has no room for both. Or a slot
-    /// is intact, but its damaged neighbour seems to overlap it.
-    fn search_own_files(&mut self, checks: Vec<Slot>) -> Result<(), StoreError> {
-        if !self.blobs.has_all() {
-            let own = Copies::in_directories(
-                self.context.disk(),
-                &[self.context.directory.root().into()],
-            );
-            self.blobs.supply_from(own, self.unreplaced(checks)?, Trust::OwnHistory);
-        }
-        Ok(())
-    }
-
-    /// Leaves out the values that have tombstones. Their rows are old ones, and must not be served as the latest.
-    fn unreplaced(&self, checks: Vec<Slot>) -> Result<Vec<Slot>, StoreError> {
-        let mut checks: BTreeMap<_, _> = checks.into_iter().map(|slot| (slot.id, slot)).collect();
-        for replaced in self.records().replaced() {
-            checks.remove(&replaced?);
-        }
-        Ok(checks.into_values().collect())
-    }
-
-    /// The checks that the rows have of the lacking values, in the order of the log.
-    fn checks_in_rows(&self) -> Result<Vec<Slot>, StoreError> {
-        let (records, lacking, mut checks) = (self.records(), self.blobs.lacking(), Vec::new());
-        for record in records.with_prefix(ROW).take_while(|_| !lacking.is_empty()) {
-            let record = record?;
-            let (row, check) = records.row_and_check(&record)?;
-            let id = row.meta.value_id();
-            checks.extend(lacking.get(&id).map(|len| Slot::with_check(id, 0, *len, check)));
-        }
-        checks.sort_by_key(|slot| slot.id);
-        Ok(checks)
-    }
-
-    /// A key that a large delete hides is not named. The operator would put it again, and so undo its deletion.
-    fn find_lost_values(&mut self) -> Result<(), StoreError> {
-        if self.blobs.lacking().is_empty() {
-            return Ok(());
-        }
-        let records = self.records();
-        let (clears, mut lost) = (clears_in(records)?, Vec::new());
-        for record in records.with_prefix(ROW) {
-            let record = record?;
-            let row = records.row(&record)?;
-            let id = row.meta.value_id();
-            if self.blobs.is_lost(id) && row.hidden_at(&clears).is_none() {
-                let key = Bytes::copy_from_slice(row.key);
-                lost.push(LostValue { key, revision: self.renumbering.revision_of(id.index) });
-            }
-        }
-        self.lost_values = lost;
-        Ok(())
-    }
-
     fn records(&self) -> &dyn Records {
         self.records.get()
     }
@@ -387,7 +265,8 @@ impl ReadableState {
             && (self.may_lack(layout::FIRST_LOST_KEY)
                 || self.records().find(layout::FIRST_LOST_KEY)?.is_some())
         {
-            self.earlier_gaps.push((layout::clear_keys().start, layout::clear_keys().end));
+            self.earlier_gaps
+                .push((layout::range_tombstone_keys().start, layout::range_tombstone_keys().end));
         }
         Ok(())
     }
@@ -497,13 +376,13 @@ impl ReadableState {
         if is_in_a_gap(key, &self.gaps) && !is_from_log { Age::Unknown } else { Age::Latest }
     }
 
-    /// The gaps of this rescue and of earlier ones, in order. They leave out the clears if the log has given those back.
+    /// The gaps of this rescue and of earlier ones, in order. They leave out the range tombstones if the log has given those back.
     fn all_gaps(&self) -> Vec<Gap> {
         let mut gaps = BTreeSet::from_iter(self.earlier_gaps.clone());
         if self.may_lack_rows {
             gaps.extend(self.gaps.clone());
         } else {
-            gaps.extend(self.gaps.iter().flat_map(layout::parts_around_clears));
+            gaps.extend(self.gaps.iter().flat_map(layout::parts_around_range_tombstones));
         }
         gaps.into_iter().collect()
     }
@@ -590,17 +469,19 @@ pub fn verify_state(path: &Path, mut on_bytes: impl FnMut(usize)) -> Result<Prog
 }
 
 /// The large deletes that hide some of the rows among `records`.
-fn clears_in(records: &dyn Records) -> Result<Clears, StoreError> {
-    let (keys, mut clears) = (layout::clear_keys(), Clears::default());
+fn range_tombstones_in(records: &dyn Records) -> Result<RangeTombstones, StoreError> {
+    let (keys, mut range_tombstones) = (layout::range_tombstone_keys(), RangeTombstones::default());
     for record in records.with_prefix(OTHER_ROW) {
         let record = record?;
         if keys.contains(&record.0) {
             let row = records.row(&record)?;
             let malformed = || StoreError::damaged(records.path(), "a large delete is malformed");
-            clears.write(row.meta.value_id().index, row.key, row.value).ok_or_else(malformed)?;
+            range_tombstones
+                .write(row.meta.value_id().index, row.key, row.value)
+                .ok_or_else(malformed)?;
         }
     }
-    Ok(clears)
+    Ok(range_tombstones)
 }
 
 /// Whether a gap may hold rows of any table.
@@ -637,7 +518,7 @@ fn salvaged_progress(records: &SalvagedRecords, logs: &[Reader]) -> Result<Progr
         return Ok(recorded);
     }
     let mut index = recorded.position.index;
-    // A clear from beyond the state's last entry would hide the new cluster's first writes.
+    // A range tombstone from beyond the state's last entry would hide the new cluster's first writes.
     for record in records.with_prefix(ROW).chain(records.with_prefix(OTHER_ROW)) {
         index = index.max(records.row(&record?)?.meta.value_id().index);
     }

@@ -7,7 +7,7 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_kv::{Clear, Span, Table, Write};
+use tidemark_kv::{RangeTombstone, Span, Table, Write};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
@@ -19,7 +19,7 @@ const BOUND_BYTES_MAX: usize = 512;
 #[derive(Clone, Debug)]
 pub(crate) struct Hole {
     pub keys: Range<Bytes>,
-    /// The key of its clear's row.
+    /// The key of its range tombstone's row.
     name: Bytes,
     /// No key in it has existed since this entry.
     pub hidden_at: Index,
@@ -37,13 +37,15 @@ impl Holes {
     pub fn follow(&mut self, index: Index, write: &Write<impl Deref<Target = [u8]>>) {
         match write {
             Write::Row(Table::Keys, key, Some(_)) if !self.0.is_empty() => self.fill(key),
-            Write::Row(Table::Clears, name, Some(row)) => {
-                let clear = Clear::begun_by(Table::Clears, &row.value);
-                if let Some(Span::Between(start, end)) = clear.as_ref().and_then(Clear::emptied) {
+            Write::Row(Table::RangeTombstones, name, Some(row)) => {
+                let range_tombstone = RangeTombstone::begun_by(Table::RangeTombstones, &row.value);
+                if let Some(Span::Between(start, end)) =
+                    range_tombstone.as_ref().and_then(RangeTombstone::emptied)
+                {
                     self.begin(name, start, end, index);
                 }
             }
-            Write::Row(Table::Clears, name, None) => {
+            Write::Row(Table::RangeTombstones, name, None) => {
                 if let Some(place) = self.0.iter().position(|hole| hole.name == **name) {
                     Arc::make_mut(&mut self.0)[place].swept_at = Some(index);
                 }

@@ -23,7 +23,6 @@ use crate::repair::loss::quarantine_of;
 use crate::rows::rocks::layout::{
     Batch, ENDED_LEASES_KEY, FLOOR_KEY, HAD_USERS_KEY, RENUMBERING_KEY, cluster_version_of,
 };
-use crate::rows::rocks::options::resident_limits;
 use crate::unreconciled::Unswept;
 
 impl Store {
@@ -121,7 +120,7 @@ impl Store {
             view.progress(),
             renumbering,
             policy,
-            view.known_clears(),
+            view.known_range_tombstones(),
         ));
     }
 
@@ -181,9 +180,7 @@ impl Store {
             (&database.rocks.resident, stats.have_files_changed_since(&before));
         let index_bytes = database.warming.index_bytes(table_bytes);
         self.block_cache.note_index_bytes(index_bytes.max(resident.needed_bytes() as u64));
-        if !context.is_of_backup()
-            && resident.is_upkeep_due(table_bytes, have_changed, resident_limits(&context.config))
-        {
+        if !context.is_of_backup() && resident.is_upkeep_due(table_bytes, have_changed) {
             self.resident_keeper.request(&database);
         }
         // A tool has no use for warm tables.
@@ -214,7 +211,7 @@ impl Store {
                 view.progress(),
                 view.renumbering().clone(),
                 view.policy().clone(),
-                view.known_clears(),
+                view.known_range_tombstones(),
             ));
         }
     }
@@ -234,7 +231,7 @@ impl Store {
         let keeps_undo = database.retention.lock().keeps_history() && self.has_space_for_undo();
         let mut policy = self.policy();
         let (mut compacted, mut undo_left_out) = (None, None);
-        let mut clears = self.view.read().known_clears();
+        let mut range_tombstones = self.view.read().known_range_tombstones();
         let mut holes = database.holes.lock().clone();
         for entry in entries {
             if entry.kind == kind::MEMBERSHIP {
@@ -250,12 +247,14 @@ impl Store {
                 blobs.add_write(entry, &write);
                 compacted = write.compaction().or(compacted);
                 write.apply_to(&mut policy);
-                if let (Ok(clears), Write::Row(Table::Clears, ..)) = (&mut clears, &write) {
-                    let before = clears.clone();
-                    write.update_clears(entry.index, clears)?;
+                if let (Ok(range_tombstones), Write::Row(Table::RangeTombstones, ..)) =
+                    (&mut range_tombstones, &write)
+                {
+                    let before = range_tombstones.clone();
+                    write.update_range_tombstones(entry.index, range_tombstones)?;
                     if database.cluster_version() < RECONCILED_VERSION {
                         let mut unswept = Unswept { view: &self.view(), batch, holes: &holes };
-                        unswept.delete(entry.index, [&before, clears])?;
+                        unswept.delete(entry.index, [&before, range_tombstones])?;
                     }
                 }
                 holes.follow(entry.index, &write);
@@ -311,7 +310,7 @@ impl Store {
             self.table_flusher.request(&database);
         }
         *database.holes.lock() = holes;
-        self.publish(StoreView::new(database, progress, renumbering, policy, clears));
+        self.publish(StoreView::new(database, progress, renumbering, policy, range_tombstones));
         Ok(milestones)
     }
 

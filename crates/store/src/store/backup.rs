@@ -126,8 +126,13 @@ impl Store {
             // The state must share no file with a backup that somebody keeps.
             let held =
                 Held { values: None, rows: None, backup: backup.is_scratch().then_some(backup) };
-            let staged =
-                fetch(&self.receiver, (&donor, Fetcher::Node(self)), plan, held, &self.factory);
+            let staged = fetch(
+                &self.receiver,
+                (&donor, Fetcher::Node(self, &|| {})),
+                plan,
+                held,
+                &self.factory,
+            );
             if !self.install(staged.map_err(|error| donor.into_failure().unwrap_or(error))?)? {
                 let refusal = "it takes no other state while it has a file DIFFERENCES";
                 return Err(StoreError::io(self.directory.root(), &std::io::Error::other(refusal)));

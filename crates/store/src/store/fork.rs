@@ -27,7 +27,7 @@ use crate::rows::rocks::scan::{KeyRange, scan, split_at_tables};
 use crate::transfer::StagedCheckpoint;
 
 impl Store {
-    /// Takes a snapshot before a fetch, if there is room. An update then compares every row, and no crash takes any away.
+    /// Takes a snapshot before a fetch, and again before its update, if there is room. An update then compares every row, and no crash takes any away.
     ///
     /// E has the only copies of some sales, in its memtable and in a log that it has emptied. If it were killed
     /// during the fetch, it would open without them, and take the others' state.
@@ -62,6 +62,9 @@ impl Store {
         // An update has shown that we have each row which the donor has kept from the entries in our snapshot.
         let is_compared = staged.updated_from == own.progress().position.index;
         if is_earlier && !is_compared && evidence.fork().is_none() {
+            if staged.updated_from > Index(0) {
+                tracing::warn!("reading all rows again, since our last entries are in no snapshot");
+            }
             evidence.contradicted_entry = self.find_contradicted_entry(&own, &fetched)?;
         }
         Ok(evidence)

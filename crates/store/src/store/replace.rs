@@ -38,8 +38,8 @@ impl Store {
         let damaged = damaged.ok().filter(|it| it.flushed_through() > live.flushed_through());
         let rows = Some(&database.rocks).filter(|it| damaged.is_none() && it.check().is_ok());
         let held = Held { values: Some(damaged.as_ref().unwrap_or(live)), rows, backup: None };
-        let mut staged =
-            fetch(&self.receiver, (donors, Fetcher::Node(self)), plan, held, &self.factory)?;
+        let fetcher = Fetcher::Node(self, &|| self.save_evidence());
+        let mut staged = fetch(&self.receiver, (donors, fetcher), plan, held, &self.factory)?;
         staged.evidence = self.gather_evidence(&staged)?;
         self.keep_dropped_rows(&mut staged, donors)?;
         Ok(staged)

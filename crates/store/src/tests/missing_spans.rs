@@ -89,7 +89,7 @@ fn the_keys_of_a_seeds_ended_leases_outlast_damage_to_their_record() {
 
 #[test]
 fn a_lost_table_that_changed_no_key_leaves_no_span() {
-    for table in [None, Some(Table::Settings), Some(Table::Keys), Some(Table::Clears)] {
+    for table in [None, Some(Table::Settings), Some(Table::Keys), Some(Table::RangeTombstones)] {
         let (mut model, state) = sold_slots();
         let store = open(state.path());
         let collected = [ValueId { index: Index(1), ordinal: 0 }];
@@ -101,7 +101,7 @@ fn a_lost_table_that_changed_no_key_leaves_no_span() {
         store.snapshot_and_wait().unwrap();
         drop(store);
         let spans = rescue(state.path(), remove).0.missing_spans();
-        let changes_keys = matches!(table, Some(Table::Keys | Table::Clears));
+        let changes_keys = matches!(table, Some(Table::Keys | Table::RangeTombstones));
         assert_eq!(spans.iter().any(|it| it.contains(b"clear/1")), changes_keys, "{spans:?}");
         assert!(changes_keys || spans.is_empty(), "{spans:?}");
 

@@ -107,7 +107,7 @@ fn a_damaged_value_is_not_named_if_a_large_delete_hides_its_key() {
             .unwrap();
     }
     let from_a_to_b = b"\x0a\x01a\x12\x01b".as_slice();
-    model.write_row(Table::Clears, "clear/1".into(), Some(from_a_to_b.into()));
+    model.write_row(Table::RangeTombstones, "clear/1".into(), Some(from_a_to_b.into()));
     save(&model, &state);
     for offset in [0, 200] {
         flip(&files_named(state.path(), ".values")[0], offset);

@@ -18,23 +18,22 @@ use crate::rows::rocks::{Cache, RecordView, ResidentLimits, Rocks};
 use crate::{Answered, Peers, StoreConfig, ValueReply, ValueRequest, Waiter};
 
 const CACHE_BYTES: usize = 64 << 20;
-const ANY: ResidentLimits =
-    ResidentLimits { table_bytes_min: 0, tables_max: 1000, bytes_max: CACHE_BYTES };
+const ANY: ResidentLimits = ResidentLimits { tables_max: 1000, bytes_max: CACHE_BYTES };
 
 type Records = BTreeMap<Vec<u8>, Vec<u8>>;
 
-struct Rig {
-    rocks: Rocks,
+pub(super) struct Rig {
+    pub rocks: Rocks,
     cache: Cache,
-    records: Records,
-    rng: Rng,
-    keys: u32,
+    pub records: Records,
+    pub rng: Rng,
+    pub keys: u32,
     padding: usize,
     dir: TempDir,
 }
 
 impl Rig {
-    fn new(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         let (dir, config) = (TempDir::new().unwrap(), StoreConfig::small());
         let (path, cache) = (dir.path().join("rows"), Cache::new(CACHE_BYTES));
         create_rows(&path, &config, &cache).unwrap();
@@ -56,13 +55,13 @@ impl Rig {
     }
 
     /// Some keys begin with others, and some end in the lowest or the highest byte.
-    fn key(&mut self) -> Vec<u8> {
+    pub fn key(&mut self) -> Vec<u8> {
         let number = self.rng.u32(..self.keys);
         let end: &[u8] = [&b""[..], b"\0", b"\xff\xff", b"/x"][number as usize % 4];
         [b"k", &b"p".repeat(self.padding)[..], (number / 4).to_string().as_bytes(), end].concat()
     }
 
-    fn flush(&mut self, changes: u32) {
+    pub fn flush(&mut self, changes: u32) {
         let mut batch = Batch::default();
         for _ in 0..changes {
             let key = self.key();
@@ -217,10 +216,10 @@ fn memory_and_descriptors_are_given_back() {
     rig.keep_up(ANY);
     let needed = resident.needed_bytes();
     assert!(needed > 100_000 && rig.cache.spare_bytes() == lendable - needed.cast_signed());
-    assert!(!resident.is_upkeep_due(u64::MAX, false, ANY));
+    assert!(!resident.is_upkeep_due(u64::MAX, false));
 
     rig.cache.set_capacity(needed / 2);
-    assert!(resident.is_upkeep_due(u64::MAX, false, ANY));
+    assert!(resident.is_upkeep_due(u64::MAX, false));
     rig.keep_up(ANY);
     assert!(rig.cache.spare_bytes() >= 0 && rig.check_now() < 400);
 
@@ -230,11 +229,9 @@ fn memory_and_descriptors_are_given_back() {
     assert!(resident.needed_bytes() < needed / 2 && rig.check_now() > 490);
     eventually("the old tables are closed", || rig.deleted_open_tables() == 0);
 
-    for limits in [
-        ResidentLimits { table_bytes_min: 1 << 30, ..ANY },
-        ResidentLimits { tables_max: 1, ..ANY },
-        ResidentLimits { bytes_max: 1000, ..ANY },
-    ] {
+    for limits in
+        [ResidentLimits { tables_max: 1, ..ANY }, ResidentLimits { bytes_max: 1000, ..ANY }]
+    {
         rig.keep_up(ANY);
         rig.keep_up(limits);
         assert_eq!((rig.cache.spare_bytes(), rig.check_now()), (lendable, 0));
@@ -294,7 +291,7 @@ impl Peers for NoPeers {
 }
 
 #[test]
-fn a_store_makes_its_tables_resident_once_they_outgrow_its_cache() {
+fn a_store_makes_its_tables_resident_from_the_first_on() {
     let (dir, mut model, mut rng) = (TempDir::new().unwrap(), Serial::default(), Rng::with_seed(1));
     let store = open(dir.path());
     store.repair_from(Arc::new(NoPeers));
@@ -304,8 +301,8 @@ fn a_store_makes_its_tables_resident_once_they_outgrow_its_cache() {
     };
     store.apply(&model.fill(&mut rng, 300)).unwrap();
     store.snapshot_and_wait().unwrap();
-    store.view().database().keep_resident();
-    assert_eq!(needed_bytes(), 0);
+    eventually("the first table is resident", || needed_bytes() > 0);
+    let first_bytes = needed_bytes();
 
     let first = model.log.len();
     for _ in 0..30_000 {
@@ -315,6 +312,6 @@ fn a_store_makes_its_tables_resident_once_they_outgrow_its_cache() {
     }
     model.log[first..].chunks(1000).for_each(|entries| drop(store.apply(entries).unwrap()));
     store.snapshot_and_wait().unwrap();
-    eventually("the tables are resident", || needed_bytes() > 0);
+    eventually("the later tables are resident", || needed_bytes() > first_bytes);
     model.assert_prefix(&store);
 }

@@ -36,7 +36,7 @@ fn delete_all() -> Request {
 
 /// Lets `leader` end its sweep. A sound store applies its log in batches of this `size`.
 fn follower(leader: &mut Serial, size: usize) -> (TempDir, Store) {
-    while !leader.state.clears().is_empty() {
+    while !leader.state.range_tombstones().is_empty() {
         for request in round_of_sweep(&leader.state, 20) {
             leader.run(&request).unwrap();
         }

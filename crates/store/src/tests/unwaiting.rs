@@ -9,7 +9,7 @@ use crate::Store;
 
 const MODES: [OnMiss; 2] = [OnMiss::GiveUp, OnMiss::StartRead];
 
-fn evict(dir: &TempDir) {
+pub(super) fn evict(dir: &TempDir) {
     for path in files(dir.path()) {
         let file = std::fs::File::open(path).into_iter();
         file.for_each(|it| _ = rustix::fs::fadvise(it, 0, None, rustix::fs::Advice::DontNeed));

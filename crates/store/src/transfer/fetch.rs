@@ -81,8 +81,8 @@ pub(crate) struct Held<'a> {
 
 /// Who fetches a state.
 pub(crate) enum Fetcher<'a> {
-    /// A node, with its own store.
-    Node(&'a dyn Donors),
+    /// A node, with its own store, and the means to take a snapshot of that.
+    Node(&'a dyn Donors, &'a dyn Fn()),
     /// A backup, which reads its files back as they are written.
     Backup(WrittenFiles),
     /// A backup whose blob files are [objects](crate::files::objects), and whose other files become objects next.
@@ -98,10 +98,10 @@ pub(crate) fn fetch(
     factory: &DatabaseFactory,
 ) -> Result<StagedCheckpoint, StoreError> {
     let is_sink = matches!(fetcher, Fetcher::Sink);
-    let (own, written) = match fetcher {
-        Fetcher::Node(own) => (Some(own), None),
-        Fetcher::Backup(written) => (None, Some(written)),
-        Fetcher::Sink => (None, None),
+    let (own, take_snapshot, written) = match fetcher {
+        Fetcher::Node(own, snapshot) => (Some(own), Some(snapshot), None),
+        Fetcher::Backup(written) => (None, None, Some(written)),
+        Fetcher::Sink => (None, None, None),
     };
     let place = receiver.begin_fetch(plan.history, own.is_none())?;
     let session = Session::new(donors, own, plan.takes_what_there_is);
@@ -110,6 +110,11 @@ pub(crate) fn fetch(
     let base = held.values.filter(|_| own.is_none());
     let fetch = Fetch { session, plan, factory, mirror, held, base, setbacks, kept_bytes };
     let summary = fetch.copy_values()?;
+    // A node that has just started may have been applying its own log. An update proves only the rows of a snapshot,
+    // and if the node had later ones, it would read both states again to look for a fork.
+    if let Some(take_snapshot) = take_snapshot {
+        take_snapshot();
+    }
 
     let target = &place.database;
     let assembled = fetch.session.with_checkpoint(Some(plan.at_least), |listing| {
@@ -278,20 +283,15 @@ impl Fetch<'_> {
             config,
             require_room: &|bytes| self.require_room(bytes + rocks.unflushed_bytes()),
         };
-        let referenced = update.run(&survey.tally()).map_err(|error| match error {
+        let (blobs, slots) = update.run(&survey).map_err(|error| match error {
             StoreError::NoRoom { .. } | StoreError::Full { .. } => {
                 self.ask_for_room(listing.bytes())
             }
             error => error,
         })?;
         let replaced = |first, last| replaced_blobs(rocks.db(), first, last);
-        let garbage = session.keeping_alive(
-            || true,
-            || {
-                survey.compare_with_rows(referenced, &replaced, pass)?;
-                self.complete_values(survey, 0, target)
-            },
-        )?;
+        survey.compare_with_rows(&slots, blobs, &replaced);
+        let garbage = session.keeping_alive(|| true, || self.complete_values(survey, 0, target))?;
         drop(rocks);
         garbage.write_tombstones(self.factory, index, target)?;
         Ok((Listing { files: self.open_result(listing, target)?.all_files()?, ..*listing }, base))

@@ -6,8 +6,11 @@
 //! among them. So nothing is assumed of the base. If it is damaged, or of another history, the update fails.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use foldhash::{HashSet, HashSetExt};
+use parking_lot::Mutex;
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 use tidemark_scheduler::Class;
@@ -15,12 +18,14 @@ use tidemark_scheduler::Class;
 use super::changes::{Changes, RECORDS_MAX, RowReply, RowRequest};
 use super::donors::{Session, unexpected};
 use super::sketch;
-use crate::blobs::{Slot, Tally};
+use crate::blobs::{Slot, SlotSums, Survey, Tally, UpdatedBlobs};
 use crate::config::StoreConfig;
 use crate::error::StoreError;
+use crate::parallel::both;
 use crate::pass::Pass;
 use crate::rows::rocks::layout::{Batch, SHARED_KEYS, decode_row_and_check};
-use crate::rows::rocks::scan::{KeyRange, Scan, blob_of, scan, split_at_tables};
+use crate::rows::rocks::merge::{Merge, Tables};
+use crate::rows::rocks::scan::{KeyRange, blob_of, scan, split_at_tables};
 use crate::rows::rocks::{Record, Rocks};
 
 /// One try to update a base.
@@ -34,6 +39,12 @@ pub(super) struct Update<'a> {
     pub config: &'a StoreConfig,
     /// Fails unless the disk has room for this many more bytes of rows.
     pub require_room: &'a (dyn Fn(u64) -> Result<(), StoreError> + Sync),
+}
+
+/// Where one thread adds up the [`UpdatedBlobs`]. Few are replaced, so all threads share that tally.
+struct Tallies<'a> {
+    referenced: &'a mut Tally,
+    replaced: &'a Mutex<Tally>,
 }
 
 /// A record of the base.
@@ -78,20 +89,41 @@ impl Buffer {
 }
 
 impl Update<'_> {
-    /// Writes the changes, and a tombstone for each blob that they replace. Adds the blobs of the new rows to an
-    /// `empty` tally.
-    pub fn run(&self, empty: &Tally) -> Result<Tally, StoreError> {
+    /// Updates the rows, and meanwhile adds up the slots of the `survey`.
+    pub fn run(&self, survey: &Survey<'_>) -> Result<(UpdatedBlobs, SlotSums), StoreError> {
+        let (before, has_failed, sums) =
+            (self.rocks.view(), AtomicBool::new(false), OnceLock::new());
+        let replaced = |first, last| {
+            let tombstones = self.rocks.blob_tombstones_in(&before, first, last)?;
+            Ok(tombstones.into_iter().map(|(id, _)| id).collect())
+        };
+        let add_up = || survey.add_up_slots(&replaced, self.pass, &|| !has_failed.load(Relaxed));
+        let slots = || sums.get_or_init(add_up).clone();
+        let update = || {
+            let blobs = self.update_rows(&survey.tally());
+            has_failed.store(blobs.is_err(), Relaxed);
+            Ok((blobs?, self.session.keeping_alive(|| true, slots)?))
+        };
+        both(slots, update).1
+    }
+
+    /// Writes the changes, and a tombstone for each blob that they replace. Its tallies have the spans of the
+    /// `empty` one.
+    fn update_rows(&self, empty: &Tally) -> Result<UpdatedBlobs, StoreError> {
         // It would give tombstones to the values of the later entries, which are yet to be applied.
         if self.indexes.start > self.indexes.end {
             return Err(StoreError::damaged(self.rocks.path(), "they are ahead of the donor's"));
         }
         let shared = SHARED_KEYS.start.into()..SHARED_KEYS.end.into();
         let parts = split_at_tables(self.rocks.db(), shared, Vec::new())?;
-        let update = |tally: &mut Tally, keys: &KeyRange| self.update_part(keys, tally);
+        let (tables, replaced) = (Tables::of(self.rocks), Mutex::new(empty.clone()));
+        let update = |referenced: &mut Tally, keys: &KeyRange| {
+            self.update_part(&tables, keys, &mut Tallies { referenced, replaced: &replaced })
+        };
         let tallies = self.pass.over_rows(&parts, || empty.clone(), update)?;
         self.drop_caches()?;
         self.rocks.flush_and_wait()?;
-        Ok(empty.plus(tallies))
+        Ok(UpdatedBlobs { referenced: empty.plus(tallies), replaced: replaced.into_inner() })
     }
 
     /// The records beyond the shared ones describe the old rows.
@@ -106,14 +138,21 @@ impl Update<'_> {
 
     /// Our buffer limits each request, and the donor's reply may cover less. So neither end ever holds much,
     /// however many keys have been added or deleted in one place.
-    fn update_part(&self, keys: &KeyRange, tally: &mut Tally) -> Result<(), StoreError> {
+    fn update_part(
+        &self,
+        tables: &Tables<'_>,
+        keys: &KeyRange,
+        tallies: &mut Tallies<'_>,
+    ) -> Result<(), StoreError> {
         let (checkpoint, since) = (self.session.checkpoint, self.indexes.start);
         let mut request = RowRequest { checkpoint, since, keys: keys.clone(), cells: 0 };
-        let (mut buffer, mut base) = (Buffer::default(), Scan::new(self.rocks.db(), keys));
+        // RocksDB checks more of a table than the merge does, as it opens it. Each table begins a part, so this opens all.
+        scan(self.rocks.db(), keys, |_, _| Ok(ControlFlow::Break(())))?;
+        let (mut buffer, mut base) = (Buffer::default(), tables.merge(keys)?);
         while !request.keys.is_empty() {
             request.keys.end = self.fill(&mut buffer, &mut base, &request)?;
             while !request.keys.is_empty() {
-                request.keys.start = self.update_range(&request, &buffer, tally)?;
+                request.keys.start = self.update_range(&request, &buffer, tallies)?;
             }
             request.keys.end.clone_from(&keys.end);
         }
@@ -124,25 +163,25 @@ impl Update<'_> {
     fn fill(
         &self,
         buffer: &mut Buffer,
-        base: &mut Scan<'_>,
+        base: &mut Merge<'_>,
         request: &RowRequest,
     ) -> Result<Vec<u8>, StoreError> {
-        let (Buffer { keys, records }, mut read_bytes) = (buffer, 0);
+        let (Buffer { keys, records }, mut record_bytes) = (buffer, 0);
         let bytes_max = self.config.memtable_bytes() / 16;
         keys.clear();
         records.clear();
         let end = base.go_on(|key, value| {
             // Half of a reply is left for the donor's new rows, so that most buffers take one request.
-            if read_bytes >= bytes_max || records.len() == RECORDS_MAX / 2 {
-                return Ok(ControlFlow::Break(()));
+            if record_bytes >= bytes_max || records.len() == RECORDS_MAX / 2 {
+                return ControlFlow::Break(());
             }
-            read_bytes += key.len() + value.len();
+            record_bytes += key.len() + value.len();
             let (hash, blob) = (request.hash(key, value), blob_in(key, value));
             records.push(Own { key: keys.len()..keys.len() + key.len(), hash, blob });
             keys.extend_from_slice(key);
-            Ok(ControlFlow::Continue(()))
+            ControlFlow::Continue(())
         })?;
-        self.config.scheduler.take(Class::Proof, read_bytes);
+        self.config.scheduler.take(Class::Proof, base.take_read_bytes());
         Ok(end)
     }
 
@@ -151,7 +190,7 @@ impl Update<'_> {
         &self,
         request: &RowRequest,
         buffer: &Buffer,
-        tally: &mut Tally,
+        tallies: &mut Tallies<'_>,
     ) -> Result<Vec<u8>, StoreError> {
         let changes = match self.session.rows(request)? {
             RowReply::Changes(changes) if changes.fits(&request.keys) => changes,
@@ -163,16 +202,18 @@ impl Update<'_> {
         let deleted = self.find_deleted(request, &changes, &kept)?;
         let deleted: Vec<_> = kept.extract_if(.., |it| deleted.contains(&it.hash)).collect();
 
-        tally.extend(kept.iter().filter_map(|record| record.blob));
-        tally.extend(changes.changed.iter().filter_map(|(key, value)| blob_in(key, value)));
+        tallies.referenced.extend(kept.iter().filter_map(|record| record.blob));
+        tallies
+            .referenced
+            .extend(changes.changed.iter().filter_map(|(key, value)| blob_in(key, value)));
         let mut batch = Batch::default();
         changes.changed.iter().for_each(|(key, value)| batch.record(key, value));
         for record in &deleted {
             batch.remove_record(buffer.key(record));
         }
-        for blob in replaced.iter().chain(&deleted).filter_map(|record| record.blob) {
-            batch.blob_tombstone(blob.id, self.indexes.end);
-        }
+        let garbage = replaced.iter().chain(&deleted).filter_map(|record| record.blob);
+        garbage.clone().for_each(|blob| batch.blob_tombstone(blob.id, self.indexes.end));
+        tallies.replaced.lock().extend(garbage);
         if !(changes.changed.is_empty() && deleted.is_empty()) {
             let sizes = changes.changed.iter().map(|(key, value)| (key.len() + value.len()) as u64);
             (self.require_room)(sizes.sum())?;

@@ -166,11 +166,13 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// The undo record of a hidden row is as old as its clear, and so may be gone.
+    /// The undo record of a hidden row is as old as its range tombstone, and so may be gone.
     fn past_of(&self, record_key: &[u8], part: &mut Part) -> Past {
         let Some((Table::Keys, key)) = split_row_key(record_key) else { return Past::Unknown };
         let is_whole = || {
-            self.old.known_clears().is_ok_and(|clears| clears.is_empty())
+            self.old
+                .known_range_tombstones()
+                .is_ok_and(|range_tombstones| range_tombstones.is_empty())
                 && self.history_reaches_back() == Some(true)
         };
         let records = keys_of_records_after(key, self.old.applied().index);

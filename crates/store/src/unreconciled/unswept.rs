@@ -1,11 +1,11 @@
 //! Deletes the hidden rows that a sweep has passed over, because its leader lacks them.
 //!
-//! The leader sweeps the rows that it finds in its own state, and then narrows or ends the [`Clear`]. Version 0.1 could
+//! The leader sweeps the rows that it finds in its own state, and then narrows or ends the [`RangeTombstone`]. Version 0.1 could
 //! leave members with different rows. So each state keeps this rule for itself:
 //!
-//! > no entry brings back a row that a clear has hidden.
+//! > no entry brings back a row that a range tombstone has hidden.
 //!
-//! A has missed a booking, and leads while its voyage is deleted. On B, that booking would be back once the clear ended.
+//! A has missed a booking, and leads while its voyage is deleted. On B, that booking would be back once the range tombstone ended.
 //!
 //! Where the members' rows agree, nothing is found. A long value of such a row is not marked as garbage, because no
 //! entry has marked it on the other members.
@@ -13,7 +13,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidemark_kv::{Clear, Clears, Effect, Row, Table, Undo, Write, attachment_key, remove_key};
+use tidemark_kv::{
+    Effect, RangeTombstone, RangeTombstones, Row, Table, Undo, Write, attachment_key, remove_key,
+};
 use tidemark_log::Index;
 
 use crate::database::differences::name_of;
@@ -35,7 +37,7 @@ enum Unfinished {
     Unreadable(StoreError),
 }
 
-/// The state just before an entry changes its clears: a `view`, with a `batch` that has yet to be written.
+/// The state just before an entry changes its range tombstones: a `view`, with a `batch` that has yet to be written.
 pub(crate) struct Unswept<'a> {
     pub view: &'a StoreView,
     pub batch: &'a mut Batch,
@@ -49,17 +51,17 @@ impl Unswept<'_> {
     pub fn delete(
         &mut self,
         index: Index,
-        [before, after]: [&Clears; 2],
+        [before, after]: [&RangeTombstones; 2],
     ) -> Result<(), StoreError> {
-        for (name, clear) in before.iter() {
+        for (name, range_tombstone) in before.iter() {
             let rest = after.iter().find(|it| it.0 == name).map(|(_, rest)| rest.unswept());
-            let start = clear.unswept().start();
-            let end = rest.map_or(clear.unswept().end(), |rest| Some(rest.start()));
+            let start = range_tombstone.unswept().start();
+            let end = rest.map_or(range_tombstone.unswept().end(), |rest| Some(rest.start()));
             if end.is_some_and(|end| end <= start) {
                 continue;
             }
             let mut effects = Vec::new();
-            match self.find(clear, (start, end), &mut effects) {
+            match self.find(range_tombstone, (start, end), &mut effects) {
                 Ok(()) | Err(Unfinished::TooManySteps) => {}
                 Err(Unfinished::TooManyRows) => self.refuse(records_of_keys(start, end))?,
                 Err(Unfinished::Unreadable(error)) => {
@@ -72,7 +74,7 @@ impl Unswept<'_> {
             for Effect { table, key, previous, .. } in effects {
                 self.batch.write(index, &Write::Row(table, key.clone(), None));
                 if let Some(previous) = previous {
-                    let replaced_at = Index(clear.hidden_at());
+                    let replaced_at = Index(range_tombstone.hidden_at());
                     self.batch.write(index, &Write::Undo(Undo { key, replaced_at, previous }));
                 }
             }
@@ -86,23 +88,23 @@ impl Unswept<'_> {
         self.view.database().differences.extend([([start, end], description)].into_iter())
     }
 
-    /// Collects the effects that delete the rows which `clear` hides from `start` on, and before `end`.
+    /// Collects the effects that delete the rows which `range_tombstone` hides from `start` on, and before `end`.
     fn find(
         &self,
-        clear: &Clear,
+        range_tombstone: &RangeTombstone,
         (start, end): (&[u8], Option<&[u8]>),
         effects: &mut Vec<Effect>,
     ) -> Result<(), Unfinished> {
-        let (hidden_at, mut found_bytes) = (Index(clear.hidden_at()), 0);
+        let (hidden_at, mut found_bytes) = (Index(range_tombstone.hidden_at()), 0);
         let mut take = |row: Row<'_>| {
-            if clear.deletes(row.key, row.meta.lease) {
+            if range_tombstone.deletes(row.key, row.meta.lease) {
                 found_bytes += row.key.len() + row.value.map_or(0, <[u8]>::len);
                 let shown = Row { meta: self.view.renumbering().show(row.meta), ..row };
                 effects.extend(remove_key(shown, Some(hidden_at)));
             }
             if found_bytes > FOUND_BYTES_MAX { Err(Unfinished::TooManyRows) } else { Ok(()) }
         };
-        let Some(lease) = clear.ended_lease() else {
+        let Some(lease) = range_tombstone.ended_lease() else {
             return self.visit_older(&records_of_keys(start, end), hidden_at, &mut take);
         };
         // An attachment is as old as its row.

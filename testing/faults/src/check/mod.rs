@@ -6,6 +6,7 @@
 //! - `order` checks that revisions agree with real time, and that no node answers without a
 //!   majority.
 //! - `replay` checks that every answer shows exactly what the writes up to its revision left.
+//! - `sales` checks that an `Add` counts exactly when the claim beside it does.
 //! - `watch` checks that a watch misses no write, and repeats none.
 //! - `blackout` first sets aside what a relaxed cluster is allowed to lose, and nothing else.
 //! - `registers` has the porcupine library search for a linearizable order on some keys, ignoring
@@ -15,6 +16,7 @@ mod blackout;
 mod order;
 mod registers;
 mod replay;
+mod sales;
 #[cfg(test)]
 mod tests;
 mod violation;
@@ -56,6 +58,7 @@ pub fn check(history: &History, registers: Range<Key>) -> Findings {
         writes_lost.push(blackout::withdraw_lost_answers(&mut operations, blackout));
     }
     let searched = check_all(&operations);
+    sales::check(&operations, &history.sums, &mut violations);
     watch::check(&operations, &history.watched, &mut violations);
     Findings { violations, writes_lost, searched }
 }

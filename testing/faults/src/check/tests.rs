@@ -3,7 +3,9 @@
 
 use super::*;
 use crate::history::Request::{BlindPut, Delete, LocalRead, Put, PutPair, Read, Swap};
-use crate::history::{Answer, Blackout, DiskChange, Found, Isolation, Outcome, Request, Time};
+use crate::history::{
+    Answer, Blackout, DiskChange, Found, Isolation, Outcome, Request, SLOTS_START, Time,
+};
 
 /// Porcupine looks at this key only.
 const REGISTER: Key = 100;
@@ -281,5 +283,29 @@ fn a_watch_that_skips_repeats_or_reorders_is_caught() {
     assert_eq!(broken(&[1, 2], 6..8), []);
     for shown in [&[0, 2][..], &[0, 1, 1, 2], &[1, 0, 2]] {
         assert_eq!(broken(shown, 1..8), [Promise::WholeWatch]);
+    }
+}
+
+#[test]
+fn an_add_that_counts_twice_or_apart_from_its_claim_is_caught() {
+    let [first, unanswered, last] = [0, 8, 16].map(|slot| SLOTS_START + slot);
+    let broken = |has_happened: bool, last_sum: Option<i64>| {
+        let mut script = Script::default();
+        let mut slots = vec![script.create(first, 5)];
+        script.0.sums.insert(0, 1);
+        // These have no counter, and another one.
+        slots.extend([script.create(first + 1, 6), script.create(first + 2, 7)]);
+        script.0.sums.insert(2, 1);
+        let id = script.add(Swap(unanswered, 0), Outcome::Unknown);
+        slots.extend(has_happened.then(|| found(unanswered, id, 8, 1)));
+        slots.push(script.create(last, 9));
+        script.0.sums.extend(last_sum.map(|sum| (id + 1, sum)));
+        script.read(first..last + 1, 9, &slots);
+        script.broken()
+    };
+    assert_eq!(broken(true, Some(3)), []);
+    assert_eq!(broken(false, Some(2)), []);
+    for (has_happened, sum) in [(true, Some(2)), (true, Some(4)), (false, Some(3)), (false, None)] {
+        assert_eq!(broken(has_happened, sum), [Promise::OneOrder]);
     }
 }

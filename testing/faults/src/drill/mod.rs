@@ -16,7 +16,7 @@ use tidemark_harness::runtime::runtime;
 
 use self::regions::{Region, Regions};
 use crate::history::Blackout;
-use crate::load::Sizes;
+use crate::load::{Api, Sizes};
 use crate::run::{Run, RunSettings, SERVICE_LIMIT};
 
 const FARES: usize = 200;
@@ -36,6 +36,9 @@ pub struct Args {
     /// The durability mode
     #[arg(long = "tier", value_name = "MODE", default_value = "strict")]
     pub mode: Mode,
+    /// The methods that the clients use
+    #[arg(long, default_value = "etcd")]
+    pub api: Api,
     /// The seed of the load
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -58,8 +61,9 @@ pub fn run(args: &Args) -> Result<()> {
     let dir = std::path::absolute(args.out.join("drill"))?;
     remove_dir_if_present(&dir)?;
     let regions = Regions::new(args, &dir)?;
-    let &Args { mode, seed, rate, .. } = args;
-    let settings = RunSettings { system: System::Tidemark, mode, seed, rate, sizes: Sizes::Light };
+    let &Args { mode, seed, rate, api, .. } = args;
+    let settings =
+        RunSettings { system: System::Tidemark, mode, seed, rate, sizes: Sizes::Light, api };
     let mut drill = Drill {
         run: Run::begin(settings, &regions.specs, &dir)?,
         regions,

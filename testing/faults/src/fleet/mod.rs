@@ -23,7 +23,7 @@ use anyhow::Result;
 use tidemark_cluster::{Mode, System};
 
 use self::plan::Plan;
-use crate::load::Sizes;
+use crate::load::{Api, Sizes};
 use crate::run::RunSettings;
 use crate::runner::{self, Disks};
 
@@ -106,7 +106,14 @@ impl Args {
     fn settings(&self, cluster: usize) -> RunSettings {
         let seed = self.seed + cluster as u64;
         let mode = self.mode.unwrap_or(runner::mode_of(seed));
-        RunSettings { system: System::Tidemark, mode, seed, rate: self.rate, sizes: Sizes::Light }
+        RunSettings {
+            system: System::Tidemark,
+            mode,
+            seed,
+            rate: self.rate,
+            sizes: Sizes::Light,
+            api: Api::Etcd,
+        }
     }
 
     fn binary(&self) -> PathBuf {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use fastrand::Rng;
 
 use super::Sizes;
-use crate::history::{Answer, Key, Request};
+use crate::history::{Answer, Key, Request, SLOTS_START};
 
 /// Keys on which swaps, deletes and transactions race each other.
 const HOT: Range<Key> = 0..8;
@@ -15,12 +15,9 @@ const HOT: Range<Key> = 0..8;
 pub const REGISTERS: Range<Key> = HOT.end..256;
 /// Keys that are overwritten without being read, so only their versions show a write that was lost
 /// or repeated.
-const RECYCLED: Range<Key> = REGISTERS.end..2048;
+const RECYCLED: Range<Key> = REGISTERS.end..SLOTS_START;
 /// The recycled keys that get large values. They are few, so that the state stays small.
 const CHURNED: Range<Key> = RECYCLED.start..RECYCLED.start + 256;
-/// The first of the slots, each of which a few buyers claim at once. A slot is written only once,
-/// so a lost write stays visible.
-pub(super) const SLOTS_START: Key = RECYCLED.end;
 
 /// Reads for each write.
 const READ_SHARE: f64 = 1.0 / 3.0;

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_etcd::{CallError, Client};
+use tidemark_etcd::CallError;
 use tidemark_harness::runtime::runtime;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::{CALL_TIMEOUT, Load, Shared};
+use super::route::Route;
+use super::{Load, Shared};
 use crate::history::{Key, Request};
 
 /// The keys in one read.
@@ -77,11 +78,11 @@ async fn scan(
     for lane in 0..LANES {
         let shared = Arc::clone(&shared);
         // A page is a costly call, and on the load's connection it would queue behind the load's.
-        let client = Client::new(shared.clients[node].address()).with_timeout(CALL_TIMEOUT);
+        let route = Route::unary(&shared.endpoints[node]);
         lanes.spawn(async move {
             for start in page_starts(lane, end) {
                 let deadline = Instant::now() + time_limit;
-                while let Err(error) = shared.call_on(&client, node, reader.page(start)).await {
+                while let Err(error) = shared.call_on(&route, node, reader.page(start)).await {
                     if Instant::now() > deadline {
                         return Err(error);
                     }

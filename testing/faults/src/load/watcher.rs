@@ -22,14 +22,14 @@ const WINDOW_BYTES: u32 = 4 << 20;
 
 pub(super) async fn watch(shared: Arc<Shared>) {
     let mut next = 1;
-    for node in (0..shared.clients.len()).cycle() {
+    for node in (0..shared.endpoints.len()).cycle() {
         let _ = tokio::time::timeout(STAY, follow(&shared, node, &mut next)).await;
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
 
 async fn follow(shared: &Shared, node: usize, next: &mut i64) -> Option<()> {
-    let address = shared.clients[node].address();
+    let address = &shared.endpoints[node];
     let socket = TcpStream::connect(address).await.ok()?;
     socket.set_nodelay(true).ok()?;
     let mut builder = h2::client::Builder::new();

@@ -1,21 +1,23 @@
-//! Sends a [`Request`] as a call of etcd's API, and turns the reply into an [`Answer`].
+//! Sends a [`Request`] in the messages of etcd's API, and turns the reply into an [`Answer`].
 
 use bytes::Bytes;
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::request_op::Request as Step;
 use tidemark_etcd::pb::response_op::Response as Reply;
-use tidemark_etcd::{CallError, Client, pb};
+use tidemark_etcd::{CallError, pb};
 
-use super::Sizes;
-use crate::history::{Answer, Found, Key, Request};
+use super::route::Route;
+use super::{Api, Sizes};
+use crate::history::{Answer, Found, Key, Request, counter_of};
 
-/// Sends the request once. If it writes, it writes the value named `id`.
+/// Sends the request once. If it writes, it writes the value named `id`. Returns the sum of its `Add` too, if it made one.
 pub(super) async fn call(
-    client: &Client,
+    route: &Route,
     id: u32,
     request: &Request,
-    sizes: Sizes,
-) -> Result<Answer, CallError> {
+    (sizes, api): (Sizes, Api),
+) -> Result<(Answer, Option<i64>), CallError> {
+    let mut sum = None;
     let put = |key, prev_kv| pb::PutRequest {
         key: encode(key),
         value: sizes.value(id),
@@ -24,28 +26,35 @@ pub(super) async fn call(
     };
     let (header, wrote, found) = match *request {
         Request::Put(key) | Request::BlindPut(key) => {
-            let reply = client.put(&put(key, matches!(request, Request::Put(_)))).await?;
+            let reply = route.put(put(key, matches!(request, Request::Put(_)))).await?;
             (reply.header, true, Vec::from_iter(reply.prev_kv))
         }
         Request::Delete(key) => {
             let delete =
                 pb::DeleteRangeRequest { key: encode(key), range_end: Bytes::new(), prev_kv: true };
-            let reply = client.delete_range(&delete).await?;
+            let reply = route.delete_range(delete).await?;
             (reply.header, reply.deleted > 0, reply.prev_kvs)
         }
         Request::Read(_) | Request::LocalRead(_) | Request::Watch(_) => {
-            let reply = client.range(&range(request)).await?;
+            let reply = route.range(range(request)).await?;
             (reply.header, false, reply.kvs)
         }
         Request::Swap(..) | Request::PutPair(_) => {
             let step = |step| pb::RequestOp { request: Some(step) };
             let puts = request.keys().map(|key| step(Step::RequestPut(put(key, true))));
+            let add =
+                counter_of(request.keys().start).filter(|_| api == Api::Extended).map(add_one);
             let transaction = pb::TxnRequest {
                 compare: Vec::from_iter(condition(request)),
-                success: puts.collect(),
+                success: add.map(step).into_iter().chain(puts).collect(),
                 failure: vec![step(Step::RequestRange(range(request)))],
             };
-            let reply = client.txn(&transaction).await?;
+            let reply = route.txn(transaction).await?;
+            if let Some(Some(Reply::ResponseAdd(add))) =
+                reply.responses.first().map(|it| &it.response)
+            {
+                sum = Some(add.value);
+            }
             let found = reply.responses.into_iter().flat_map(|reply| match reply.response {
                 Some(Reply::ResponsePut(put)) => Vec::from_iter(put.prev_kv),
                 Some(Reply::ResponseRange(range)) => range.kvs,
@@ -56,7 +65,13 @@ pub(super) async fn call(
     };
     let found = found.iter().map(|shown| self::found(shown, sizes));
     let revision = header.map_or(-1, |header| header.revision);
-    Ok(Answer { revision, wrote, found: found.collect() })
+    Ok((Answer { revision, wrote, found: found.collect() }, sum))
+}
+
+/// The counters lie outside the keys that are read and watched.
+fn add_one(counter: Key) -> Step {
+    let key = format!("counter{counter}").into();
+    Step::RequestAdd(pb::AddRequest { key, delta: 1, initial: Some(0), ..Default::default() })
 }
 
 pub(super) fn found(shown: &pb::KeyValue, sizes: Sizes) -> Found {

@@ -21,7 +21,7 @@ pub use self::report::{Counts, Report, Summary};
 pub use self::timeline::Timeline;
 use crate::check::{Promise, Violation, Violations, check};
 use crate::history::{Clock, History, Operation, Time};
-use crate::load::{Load, REGISTERS, Reader, Sizes};
+use crate::load::{Api, Load, REGISTERS, Reader, Sizes};
 
 /// How long a cluster with a healthy majority may take to acknowledge a write. This does not test
 /// speed. It only tells "slow" from "never", also on a busy machine.
@@ -48,6 +48,8 @@ pub struct RunSettings {
     pub rate: u32,
     /// The sizes of their values.
     pub sizes: Sizes,
+    /// The methods that it uses.
+    pub api: Api,
 }
 
 /// A run that is in progress.
@@ -74,7 +76,7 @@ pub struct Run {
 impl Run {
     /// Starts the load on these nodes, running or not, and keeps its files in `dir`.
     pub fn begin(settings: RunSettings, specs: &[NodeSpec], dir: &Path) -> anyhow::Result<Self> {
-        let RunSettings { system, mode, seed, rate, sizes } = settings;
+        let RunSettings { system, mode, seed, rate, sizes, api } = settings;
         let clock = Clock::start();
         fs::create_dir_all(dir)?;
         let timeline = Timeline::create(&dir.join("timeline.txt"), clock)?;
@@ -85,7 +87,7 @@ impl Run {
         Ok(Self {
             settings,
             clock,
-            load: Load::start(&endpoints, clock, seed, rate, sizes),
+            load: Load::start(&endpoints, clock, seed, rate, sizes, api),
             monitor: Monitor::start(specs, system, period, clock, &timeline),
             timeline,
             history: History::default(),
@@ -207,6 +209,7 @@ impl Run {
 
         self.history.operations = recording.operations;
         self.history.watched = recording.watched;
+        self.history.sums = recording.sums;
         let findings = check(&self.history, REGISTERS);
         self.violations.merge(findings.violations);
         let mut reports = std::mem::take(&mut *self.monitor.reports());

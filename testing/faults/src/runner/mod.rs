@@ -32,7 +32,7 @@ use self::batch::play_all;
 pub use self::batch::raise_open_files_limit;
 pub use self::harness::NODES;
 pub use self::plan::{Disks, RunPlan};
-use crate::load::Sizes;
+use crate::load::{Api, Sizes};
 use crate::run::RunSettings;
 
 /// Runs five nodes under load and faults, and checks what clients saw against every promise.
@@ -74,6 +74,9 @@ pub struct Args {
     /// The sizes of the values
     #[arg(long, default_value = "light")]
     pub sizes: Sizes,
+    /// The methods that the clients use
+    #[arg(long, default_value = "etcd")]
+    pub api: Api,
     /// The server to drive
     #[arg(long, default_value = "tidemark")]
     pub system: System,
@@ -128,7 +131,7 @@ pub fn run_dir(out: &Path, seed: u64) -> PathBuf {
 /// Runs the command.
 pub fn run(args: &Args) -> Result<()> {
     let disks = args.disks.unwrap_or_else(best_disks);
-    let &Args { system, rate, sizes, .. } = args;
+    let &Args { system, rate, sizes, api, .. } = args;
     let is_tidemark = system == System::Tidemark;
     let runs = (args.seed..args.seed + args.runs).map(|seed| {
         let mode = if is_tidemark { args.mode.unwrap_or(mode_of(seed)) } else { Mode::Strict };
@@ -136,7 +139,7 @@ pub fn run(args: &Args) -> Result<()> {
         // With the default history, nothing would be collected during a run.
         arguments.extend((sizes == Sizes::Churn).then(|| "--history-retention=500ms".to_owned()));
         RunPlan {
-            settings: RunSettings { system, mode, seed, rate, sizes },
+            settings: RunSettings { system, mode, seed, rate, sizes, api },
             binary: args.binary.clone().unwrap_or_else(|| system.binary()),
             arguments: if is_tidemark { arguments } else { Vec::new() },
             disks,

@@ -134,13 +134,14 @@ impl RunPlan {
 
     /// Returns the flags that reproduce this run, apart from the durability mode.
     pub fn flags(&self) -> Vec<String> {
-        let RunSettings { system, seed, rate, sizes, .. } = self.settings;
+        let RunSettings { system, seed, rate, sizes, api, .. } = self.settings;
         let name = |value: Option<PossibleValue>| value.map(|value| value.get_name().to_owned());
         let seconds = |time: Duration| time.as_secs().to_string();
         let flags = [
             ("seed", Some(seed.to_string())),
             ("rate", Some(rate.to_string())),
             ("sizes", name(sizes.to_possible_value())),
+            ("api", name(api.to_possible_value())),
             ("disks", name(self.disks.to_possible_value())),
             ("seconds", self.duration.map(seconds)),
             ("respite", (!self.respite.is_zero()).then(|| seconds(self.respite))),

@@ -34,6 +34,8 @@ const DISK_BYTES: u64 = 64 << 30;
 const LARGE_DISK_BYTES: u64 = 1 << 40;
 const FILE_MODE: &str = "100000";
 const DIRECTORY_MODE: &str = "40000";
+/// A disk that compresses needs a thread for each writer: the log, its zeroes, four of the collector, and compactions.
+const PACKING_THREADS: usize = 8;
 const IN_FLIGHT_MAX: u16 = 1024;
 /// A sleeping thread wakes about this late, so the end of each delay is spent spinning.
 const SPIN_TIME: Duration = Duration::from_micros(60);
@@ -65,9 +67,14 @@ pub fn run(args: &Args) -> Result<()> {
     // writes. If that were this process, it would wait for itself for ever. So it leaves now.
     unshare(CloneFlags::CLONE_NEWNS)?;
 
-    let (image, bytes): (Box<dyn Contents>, _) = match args.computed {
-        Some(_) => (Box::new(PackedImage::new(LARGE_DISK_BYTES)), LARGE_DISK_BYTES),
-        None => (Box::new(Image::new(DISK_BYTES)), DISK_BYTES),
+    let mut config = Config::default();
+    let (image, bytes): (Box<dyn Contents>, _) = if args.computed.is_some() {
+        config.n_threads = Some(PACKING_THREADS);
+        // Giving memory back stalls all threads, and so does touching it again.
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+        (Box::new(PackedImage::new(LARGE_DISK_BYTES)), LARGE_DISK_BYTES)
+    } else {
+        (Box::new(Mutex::new(Image::new(DISK_BYTES))), DISK_BYTES)
     };
     // A real disk does not wait for a core. The threads that start from here on inherit this.
     tidemark_task::prefer_short_time_slices();
@@ -81,8 +88,8 @@ pub fn run(args: &Args) -> Result<()> {
         let way = Arc::clone(&reads.way);
         OldFiles::open(state)?.serve(fuse.into(), move |arrived, bytes| way.due(arrived, bytes))?;
     }
-    let device = Device { image: image.into(), bytes, reads, writes };
-    let session = Session::from_fd(device, fuse.into(), SessionACL::All, Config::default())?;
+    let device = Device { image, bytes, reads, writes };
+    let session = Session::from_fd(device, fuse.into(), SessionACL::All, config)?;
     println!("{READY}");
     Ok(session.run()?)
 }
@@ -146,7 +153,7 @@ fn wait_until(due: Instant) {
 }
 
 struct Device {
-    image: Mutex<Box<dyn Contents>>,
+    image: Box<dyn Contents>,
     bytes: u64,
     reads: DelayLine,
     writes: DelayLine,
@@ -197,7 +204,7 @@ impl Filesystem for Device {
     ) {
         let arrived = Instant::now();
         let len = self.bytes.saturating_sub(offset).min(size.into());
-        let bytes = self.image.lock().read(offset.min(self.bytes), len as usize);
+        let bytes = self.image.read(offset.min(self.bytes), len as usize);
         self.reads.hold(arrived, size, move || reply.data(&bytes));
     }
 
@@ -214,7 +221,7 @@ impl Filesystem for Device {
         reply: ReplyWrite,
     ) {
         let (arrived, size) = (Instant::now(), data.len() as u32);
-        self.image.lock().write(offset, data);
+        self.image.write(offset, data);
         self.writes.hold(arrived, size, move || reply.written(size));
     }
 
@@ -232,7 +239,7 @@ impl Filesystem for Device {
         if mode
             .intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE)
         {
-            self.image.lock().discard(offset, length as usize);
+            self.image.discard(offset, length as usize);
             reply.ok();
         } else {
             reply.error(Errno::EOPNOTSUPP);

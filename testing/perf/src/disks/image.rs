@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{IntoIter, sync_channel};
 
+use parking_lot::Mutex;
+
 const EXTENT_BYTES: usize = 64 << 10;
 /// A page fault takes as long as a fast disk's write. So another thread keeps this many new
 /// extents ready, which is 256 MiB.
@@ -16,13 +18,13 @@ const EXTENTS_PER_BATCH: usize = 32;
 type Extent = Box<[u8]>;
 
 /// The bytes of a disk.
-pub(super) trait Contents: Send {
+pub(super) trait Contents: Send + Sync {
     fn read(&self, offset: u64, len: usize) -> Vec<u8>;
 
-    fn write(&mut self, offset: u64, bytes: &[u8]);
+    fn write(&self, offset: u64, bytes: &[u8]);
 
     /// Makes a range read as zeroes, and frees what then holds nothing else.
-    fn discard(&mut self, offset: u64, len: usize);
+    fn discard(&self, offset: u64, len: usize);
 }
 
 pub(super) struct Image {
@@ -55,9 +57,7 @@ impl Image {
         let extents = (0..bytes).step_by(EXTENT_BYTES).map(|_| None).collect();
         Self { extents, discarded: Vec::new(), fresh, stock }
     }
-}
 
-impl Contents for Image {
     fn read(&self, offset: u64, len: usize) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(len);
         for (number, part) in parts(offset, len, EXTENT_BYTES) {
@@ -101,6 +101,20 @@ impl Contents for Image {
     }
 }
 
+impl Contents for Mutex<Image> {
+    fn read(&self, offset: u64, len: usize) -> Vec<u8> {
+        self.lock().read(offset, len)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) {
+        self.lock().write(offset, bytes);
+    }
+
+    fn discard(&self, offset: u64, len: usize) {
+        self.lock().discard(offset, len);
+    }
+}
+
 /// Cuts a range of the disk into the number of each `unit` that it touches, and the part of it.
 pub(super) fn parts(
     offset: u64,
@@ -118,19 +132,21 @@ pub(super) fn parts(
 pub(super) mod tests {
     use super::*;
 
-    pub const BYTES: usize = 8 * EXTENT_BYTES;
+    const BYTES: usize = 8 * EXTENT_BYTES;
 
     #[test]
     fn it_reads_like_a_plain_array() {
-        assert_reads_like_a_plain_array(Image::new(BYTES as u64));
+        assert_reads_like_a_plain_array(&Mutex::new(Image::new(BYTES as u64)), EXTENT_BYTES);
     }
 
-    pub fn assert_reads_like_a_plain_array(mut image: impl Contents) {
-        let mut plain = vec![0; BYTES];
+    /// The image has 8 `unit`s, and each request covers up to 3.
+    pub fn assert_reads_like_a_plain_array(image: &impl Contents, unit: usize) {
+        let bytes = 8 * unit;
+        let mut plain = vec![0; bytes];
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..1000 {
-            let start = rng.usize(..BYTES);
-            let range = &mut plain[start..BYTES.min(start + rng.usize(..3 * EXTENT_BYTES))];
+            let start = rng.usize(..bytes);
+            let range = &mut plain[start..bytes.min(start + rng.usize(..3 * unit))];
             match rng.u8(..3) {
                 0 => {
                     rng.fill(range);

@@ -281,7 +281,7 @@ impl CallChecker {
         );
         // A serial evaluation lists every key that it deletes.
         let is_entry = |payload: bytes::Bytes| {
-            if !deletes::begins_clear(&record.entry) {
+            if !deletes::begins_range_tombstone(&record.entry) {
                 return payload == Receipt::strip(record.entry.payload.clone());
             }
             let listing = tidemark_log::Entry { payload, ..record.entry };

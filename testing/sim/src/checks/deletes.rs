@@ -22,22 +22,24 @@ fn visible(state: &MemoryState) -> BTreeMap<Bytes, KeyValue> {
     all.kvs.into_iter().map(|kv| (kv.key.clone(), kv)).collect()
 }
 
-pub fn begins_clear(entry: &Entry) -> bool {
-    Effects::of(entry).flatten().any(|effect| effect.begun_clear().is_some())
+pub fn begins_range_tombstone(entry: &Entry) -> bool {
+    Effects::of(entry).flatten().any(|effect| effect.begun_range_tombstone().is_some())
 }
 
 pub fn clears_part_of(entry: &Entry, span: Span<'_>) -> bool {
-    let mut clears = Effects::of(entry).flatten().filter_map(|effect| effect.begun_clear());
-    clears.any(|clear| clear.span().overlap(span).is_some())
+    let mut range_tombstones =
+        Effects::of(entry).flatten().filter_map(|effect| effect.begun_range_tombstone());
+    range_tombstones.any(|range_tombstone| range_tombstone.span().overlap(span).is_some())
 }
 
 /// The events that `entry` would have if it listed its keys. Our clients delete a range before they write anything else.
 pub fn events_of(entry: &Entry, before: &MemoryState) -> Vec<Event> {
     let mut events = Vec::new();
     for effect in Effects::of(entry).flatten() {
-        if let Some(clear) = effect.begun_clear() {
-            for (key, _) in
-                visible(before).into_iter().filter(|(key, it)| clear.deletes(key, it.lease))
+        if let Some(range_tombstone) = effect.begun_range_tombstone() {
+            for (key, _) in visible(before)
+                .into_iter()
+                .filter(|(key, it)| range_tombstone.deletes(key, it.lease))
             {
                 let kv =
                     KeyValue { key, mod_revision: revision(entry.index), ..KeyValue::default() };
@@ -55,7 +57,7 @@ pub fn events_of(entry: &Entry, before: &MemoryState) -> Vec<Event> {
 
 /// While rows are hidden, an entry changes the keys by its events and in no other way. A sweep has none.
 pub fn check_commit(record: &Record, before: &MemoryState) -> Checked {
-    if before.clears().is_empty() && record.state.clears().is_empty() {
+    if before.range_tombstones().is_empty() && record.state.range_tombstones().is_empty() {
         return Ok(());
     }
     let mut expected = visible(before);

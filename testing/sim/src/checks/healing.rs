@@ -64,7 +64,7 @@ pub fn heal(world: &mut World) -> Checked<CoverageMark> {
         return Ok(end);
     }
     await_watchers(world)?;
-    if world.plan.has_clears() {
+    if world.plan.has_range_tombstones() {
         await_sweeps(world)?;
     }
     if world.plan.has_leases { await_expiries(world) } else { Ok(CoverageMark::Healed) }
@@ -73,7 +73,8 @@ pub fn heal(world: &mut World) -> Checked<CoverageMark> {
 /// Whoever leads now must sweep what was hidden under any earlier leader.
 fn await_sweeps(world: &mut World) -> Checked {
     let end = world.now() + HEALING_MAX;
-    while !world.history.record(world.history.last_committed())?.state.clears().is_empty() {
+    while !world.history.record(world.history.last_committed())?.state.range_tombstones().is_empty()
+    {
         require!(world.now() < end, Liveness, "hidden rows stay{}", world.cluster().describe());
         world.step()?;
     }
@@ -114,6 +115,7 @@ fn end_faults(world: &mut World) {
         let it = &mut world.machines[machine];
         it.io = IoDelays::default();
         it.space = Space::Ample;
+        it.log_room_bytes = None;
         world.disks[machine].heal(it.process.is_some());
         if let Some(process) = &mut it.process {
             process.applier.will_misapply = false;

@@ -17,6 +17,8 @@ use crate::host::process::Work;
 use crate::machine::{Io, MachineSet, address_of};
 use crate::network::{Connection, Uplink};
 use crate::operator::{MISTAKEN_TOKEN, member_id};
+use crate::plan::SEEDS_WITHOUT_ROOM;
+use crate::random::pick;
 use crate::trace::note;
 use crate::violation::Checked;
 use crate::world::World;
@@ -104,6 +106,8 @@ pub enum Fault {
     Promote { machine: usize },
     /// The operator removes a member.
     Remove { machine: usize },
+    /// The operator moves a member's seat to the address of another machine, and starts that if it is a spare.
+    Move { machine: usize, to: usize },
 }
 
 impl Fault {
@@ -219,6 +223,11 @@ impl Fault {
             Self::Remove { machine } => {
                 command_on(world, machine, |id| Operation::Change(Change::Remove(id)));
             }
+            Self::Move { machine, to } => {
+                start_spare(world, to);
+                let moved = |id| Change::Move { id, peer_address: address_of(to) };
+                command_on(world, machine, |id| Operation::Change(moved(id)));
+            }
         }
         Ok(())
     }
@@ -234,6 +243,10 @@ pub fn corrupt_log(world: &mut World, machine: usize, target: Option<Index>) {
 
 fn set_room(world: &mut World, machine: usize, space: Space) {
     let former = std::mem::replace(&mut world.machines[machine].space, space);
+    if SEEDS_WITHOUT_ROOM.contains(&world.plan.seed) {
+        let bytes = pick(&mut world.rng, [0, 0, 4500, 16 << 10]);
+        world.machines[machine].log_room_bytes = (!space.has_room_for_puts()).then_some(bytes);
+    }
     // One full disk is enough, if the nodes that have room are silent.
     if world.machines.iter().any(|it| !it.space.has_room_for_puts()) {
         world.calls.set_seems_full_until(Some(Time::MAX));
@@ -254,14 +267,23 @@ fn corrupt_state(world: &mut World, machine: usize) {
     }
 }
 
-fn add_member(world: &mut World, machine: usize, learner: bool) {
+fn start_spare(world: &mut World, machine: usize) {
     let Some(membership) = world.history.membership() else { return };
     let it = &world.machines[machine];
     if !it.has_ever_started() && it.boot_at.is_none() {
         world.operator.configure_spare(machine, membership, &mut world.rng);
         world.boot_after(machine, 1);
     }
-    command(world, Operation::Change(Change::Add { peer_address: address_of(machine), learner }));
+}
+
+fn add_member(world: &mut World, machine: usize, learner: bool) {
+    if world.history.membership().is_some() {
+        start_spare(world, machine);
+        command(
+            world,
+            Operation::Change(Change::Add { peer_address: address_of(machine), learner }),
+        );
+    }
 }
 
 /// Sends a command about the member on that machine, if there is one.

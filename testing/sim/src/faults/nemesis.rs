@@ -9,14 +9,15 @@ use tidemark_disk::{Fault as IoFault, Restore};
 use tidemark_log::Mode;
 use tidemark_replica::Space;
 
-use crate::agenda::{TICK, Time};
+use crate::agenda::{SECOND, TICK, Time};
 use crate::coverage::CoverageMark;
 use crate::disks::Damage::{Flipped, FlippedWithMark, Truncated, Zeroed};
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
 use crate::machine::{MachineSet, number_of};
 use crate::network::Connection;
-use crate::plan::FIRST_MIXED_SEED;
+use crate::operator::member_id;
+use crate::plan::{FIRST_MIXED_SEED, Plan};
 use crate::random::pick;
 use crate::world::World;
 
@@ -83,10 +84,12 @@ pub struct Nemesis {
     /// Triggers are ignored until then, so that the cluster gets somewhere.
     next_trigger_from: Time,
     ends_at: Time,
+    has_awaited_bids: bool,
 }
 
 impl Nemesis {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(plan: &Plan) -> Self {
+        let seed = plan.seed;
         let mut rng = Rng::with_seed(seed.rotate_left(32) ^ u64::from_le_bytes(*b"nemesis!"));
         let (fault_plans, triggers) = (rng.usize(1..=5), rng.usize(..=3));
         let mut fault_plans: Vec<_> =
@@ -95,8 +98,15 @@ impl Nemesis {
         if seed >= FIRST_MIXED_SEED && seed.is_multiple_of(11) {
             fault_plans.push(Self::hide_old_copy_from_witnesses);
         }
+        if plan.has_moves() {
+            fault_plans.push(Self::move_seat);
+        }
+        if plan.has_priorities() {
+            fault_plans.push(Self::await_bids);
+        }
         Self {
             fault_plans,
+            has_awaited_bids: false,
             triggers: (0..triggers).map(|_| pick(&mut rng, TRIGGERS)).collect(),
             exceeds_tolerance: rng.u8(..4) == 0,
             gap_max: pick(&mut rng, [15, 50, 100]) * TICK,
@@ -404,7 +414,7 @@ impl Nemesis {
     fn change_membership(&mut self, world: &mut World) {
         let Some(membership) = world.history.membership() else { return };
         let machine = self.rng.usize(..world.machines.len());
-        let seat = crate::operator::member_id(membership, machine);
+        let seat = member_id(membership, machine);
         let fault = match seat {
             None => Fault::Add { machine, learner: self.rng.bool() },
             Some(id) if membership.voters().all(|it| it.public_id() != id) && self.rng.bool() => {
@@ -416,6 +426,28 @@ impl Nemesis {
             world.inject_after(0, Fault::Misconfigure { machine });
         }
         world.inject_after(0, fault);
+    }
+
+    /// A seat moves to a machine that has none, which may be a former member's. At times it is moved back at once.
+    fn move_seat(&mut self, world: &mut World) {
+        let Some(membership) = world.history.membership() else { return };
+        let free = (0..world.machines.len()).filter(|it| member_id(membership, *it).is_none());
+        let Some(to) = self.rng.choice(free.collect::<Vec<_>>()) else { return };
+        let machine = self.victim(world);
+        world.inject_after(0, Fault::Move { machine, to });
+        if self.rng.u8(..3) == 0 {
+            world.inject_after(self.draw_duration() / 2, Fault::Move { machine: to, to: machine });
+        }
+    }
+
+    /// A follower bids only after 10 s with one leader, which hands over 2 s later. So once in a run, the faults rest until about then.
+    fn await_bids(&mut self, world: &mut World) {
+        if !std::mem::replace(&mut self.has_awaited_bids, true) {
+            let rest = self.rng.u64(10 * SECOND..13 * SECOND);
+            self.next_at = world.now() + rest;
+            self.next_trigger_from = world.now() + 10 * SECOND;
+            self.ends_at += rest + 2 * SECOND;
+        }
     }
 
     /// Two voters are removed one right after the other, and the leader restarts meanwhile.

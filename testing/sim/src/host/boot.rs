@@ -155,11 +155,11 @@ impl World {
         let mut storage = MachineStorage { world: self, machine, has_lost_vote: false };
         match Core::boot(&mut storage, config, limits) {
             Ok((mut core, log)) => {
-                if self.plan.compactor == Some(Compactor::Chore) {
-                    core.add_chore(AutoCompaction::new(RETENTION_TICKS));
+                if self.plan.compactor == Some(Compactor::BackgroundTask) {
+                    core.add_background_task(AutoCompaction::new(RETENTION_TICKS));
                 }
-                if self.plan.has_clears() {
-                    core.add_chore(Sweeping::at_pace(1, 2));
+                if self.plan.has_range_tombstones() {
+                    core.add_background_task(Sweeping::at_pace(1, 2));
                 }
                 core.set_leader_priority(self.machines[machine].leader_priority);
                 if self.plan.has_leases {

@@ -379,14 +379,17 @@ impl World {
             process.lanes.reading.set_busy(false);
         }
         let (space, stall) = (self.machines[machine].space, process.lanes.watchdog.tick());
+        let stall =
+            process.core.replica().overdue_append_bytes().map(|_| Stall::Exhausted).or(stall);
         let state_frees_room = space == Space::Critical && self.plan.log_outweighs_state;
         process.core.handle(Input::Health(Health {
             space,
             lacks_room_for_log: false,
             state_frees_room,
-            backlog_ration: (!space.has_room_for_puts()).then_some(self.plan.segment_size),
             stall,
         }));
+        let usual_room = (!space.has_room_for_puts()).then_some(1 << 20);
+        process.core.handle(Input::LogRoom(self.machines[machine].log_room_bytes.or(usual_room)));
         let extra_log_bytes = if space == Space::Ample { self.plan.extra_log_bytes } else { 0 };
         process.core.handle(Input::ExtraLogBytes(extra_log_bytes));
         process.core.handle(Input::LogOutweighsState(self.plan.log_outweighs_state));

@@ -155,8 +155,8 @@ impl Keys for Applier {
         self.readable()?.scan(table, span, visit)
     }
 
-    fn clears(&self) -> &tidemark_kv::Clears {
-        self.state.memory.clears()
+    fn range_tombstones(&self) -> &tidemark_kv::RangeTombstones {
+        self.state.memory.range_tombstones()
     }
 
     fn value(&self, key: &[u8], meta: Meta) -> Result<Bytes, Refusal> {

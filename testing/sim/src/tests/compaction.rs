@@ -1,4 +1,4 @@
-//! `Compact` is the first request that writes another table than the keys, and the first that a chore makes.
+//! `Compact` is the first request that writes another table than the keys, and the first that a background task makes.
 
 use std::sync::Arc;
 
@@ -51,19 +51,22 @@ fn a_forwarded_compaction_whose_answer_is_lost_is_answered_from_its_receipt() {
 }
 
 #[test]
-fn the_chore_goes_on_under_a_new_leader_and_rests_in_an_idle_cluster() {
-    heals(&Plan { compactor: Some(Compactor::Chore), ..Plan::plain(Strict, 3) }, |world| {
-        let [leader, ..] = world.come_to_rest::<3>()?;
-        world.write(leader, 3)?;
-        let written = Some(revision(world));
-        world.inject(Fault::Stop { machine: leader, how: Stop::Kill, down: A_WHILE })?;
-        world.run_for(RETENTION_TICKS * TICK * 3 / 4)?;
-        require!(compacted_revision(world) < written, Watch, "recent history was given up");
-        world.until("the writes are compacted", |it| compacted_revision(it) >= written)?;
-        world.run_for(4 * RETENTION_TICKS * TICK)?;
-        let at_rest = revision(world);
-        world.run_for(4 * RETENTION_TICKS * TICK)?;
-        require!(revision(world) == at_rest, Liveness, "it compacts its own compactions");
-        Ok(())
-    });
+fn the_background_task_goes_on_under_a_new_leader_and_rests_in_an_idle_cluster() {
+    heals(
+        &Plan { compactor: Some(Compactor::BackgroundTask), ..Plan::plain(Strict, 3) },
+        |world| {
+            let [leader, ..] = world.come_to_rest::<3>()?;
+            world.write(leader, 3)?;
+            let written = Some(revision(world));
+            world.inject(Fault::Stop { machine: leader, how: Stop::Kill, down: A_WHILE })?;
+            world.run_for(RETENTION_TICKS * TICK * 3 / 4)?;
+            require!(compacted_revision(world) < written, Watch, "recent history was given up");
+            world.until("the writes are compacted", |it| compacted_revision(it) >= written)?;
+            world.run_for(4 * RETENTION_TICKS * TICK)?;
+            let at_rest = revision(world);
+            world.run_for(4 * RETENTION_TICKS * TICK)?;
+            require!(revision(world) == at_rest, Liveness, "it compacts its own compactions");
+            Ok(())
+        },
+    );
 }

@@ -29,7 +29,8 @@ fn decode_as_replica_message(bytes: &[u8]) {
 fn corpus() -> Vec<Vec<Bytes>> {
     let kinds = Rc::new(RefCell::new(std::collections::BTreeMap::<_, Vec<Bytes>>::new()));
     for seed in 0..100 {
-        let (mut world, mut nemesis) = (World::new(Plan::draw(seed, None)), Nemesis::new(seed));
+        let mut world = World::new(Plan::draw(seed, None));
+        let mut nemesis = Nemesis::new(&world.plan);
         let kinds = kinds.clone();
         world.network.drop_if(move |_, _, message| {
             let bytes = encoded(message);

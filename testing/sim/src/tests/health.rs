@@ -135,6 +135,35 @@ pub fn a_node_that_rations_its_backlog_is_not_left_waiting_for_the_rest() {
     breaks(Promise::Liveness, Mutant::DropAppendsSilently, &plan, scenario);
 }
 
+/// The disks raise no alarm, because each of the clients' writes has a put, which would then be refused.
+#[test]
+fn entries_wait_outside_logs_without_room_while_their_nodes_still_vote() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, first, second] = world.leader_first();
+        world.write(leader, 3)?;
+        world.catch_up()?;
+        world.machines.iter_mut().for_each(|it| it.log_room_bytes = Some(0));
+        world.run_for(2 * TICK)?;
+        let end = world.last(leader);
+        let call = world.request(leader, RequestKind::Put);
+        world.run_for(2 * ELECTION_TICKS * TICK)?;
+        require!(world.last(leader) == end, Liveness, "a leader without room took an entry");
+
+        world.machines[leader].log_room_bytes = None;
+        let is_overdue = |it: &World, machine| it.node(machine).overdue_append_bytes().is_some();
+        world.until("the others ask", |it| is_overdue(it, first) && is_overdue(it, second))?;
+        let is_answered = matches!(world.calls[call].answer, Some(Ok(_)));
+        let have_waited = world.last(first) == end && world.last(second) == end;
+        require!(have_waited && !is_answered, Liveness, "a follower without room took an entry");
+
+        world.inject(Fault::Stop { machine: leader, how: Stop::Kill, down: LONG })?;
+        world.until("another leads", |it| it.leader().is_some_and(|it| it != leader))?;
+        world.machines.iter_mut().for_each(|it| it.log_room_bytes = None);
+        world.run_for(A_WHILE)?;
+        world.write(first, 3)
+    });
+}
+
 fn fill(world: &mut World, machine: usize) -> Checked {
     world.inject(Fault::Room { machine, space: Space::Critical })
 }

@@ -4,7 +4,7 @@
 
 use tidemark_log::Mode::Strict;
 
-use super::recovery::repeat_until_voters;
+use super::recovery::{repeat_until_voters, switch_off};
 use super::scenario::{A_WHILE, heals, is_append};
 use crate::disks::DiskFault;
 use crate::faults::{Fault, Stop};
@@ -58,6 +58,45 @@ fn an_old_copy_that_knows_the_only_voter_as_removed_joins_once_its_data_is_set_a
         assert!(why.contains("see the status of n0") && why.contains("--rejoin` here"), "{why}");
         world.stop_and_restart(1, Stop::Clean)?;
         crate::recovery::rejoin(world, 1)?;
+        world.await_service(1)
+    });
+}
+
+/// Node 0 is removed, and then node 1. Node 0 and a spare take the cluster over, and node 1 is added with its old disk and command line.
+fn add_a_disk_that_calls_one_of_two_voters(world: &mut World) -> crate::violation::Checked {
+    repeat_until_voters(world, Fault::Remove { machine: 0 }, 2)?;
+    repeat_until_voters(world, Fault::Remove { machine: 1 }, 1)?;
+    switch_off(world, &[1])?;
+    world.restart(&[0], Stop::Kill, &[DiskFault::Emptied])?;
+    repeat_until_voters(world, Fault::Add { machine: 0, learner: false }, 2)?;
+    repeat_until_voters(world, Fault::Add { machine: 3, learner: false }, 3)?;
+    repeat_until_voters(world, Fault::Remove { machine: 2 }, 2)?;
+    switch_off(world, &[2])?;
+    world.run_for(A_WHILE / 4)?;
+    world.boot(1)?;
+    world.inject(Fault::Add { machine: 1, learner: false })?;
+    world.run_for(A_WHILE)
+}
+
+/// The spare could second node 0. But nobody calls a vacant seat, and node 1 does not know of the spare.
+#[test]
+#[should_panic(expected = "it never happens that it serves")]
+fn a_removed_disk_joins_although_its_command_line_has_only_one_voter() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        add_a_disk_that_calls_one_of_two_voters(world)?;
+        world.await_service(1)
+    });
+}
+
+/// With the list that `etcdctl member add` prints, it passes.
+#[test]
+fn a_removed_disk_joins_once_its_command_line_has_both_voters() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        add_a_disk_that_calls_one_of_two_voters(world)?;
+        let why = world.node(1).explain_waiting().unwrap();
+        assert!(why.contains("see the status of n0"), "{why}");
+        world.operator.configure_new_cluster(&[0, 1, 3]);
+        world.stop_and_restart(1, Stop::Clean)?;
         world.await_service(1)
     });
 }

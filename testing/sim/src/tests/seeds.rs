@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use crate::coverage::CoverageMark;
-use crate::plan::{FIRST_MIXED_SEED, Plan, SEEDS_WITH_UPGRADES};
+use crate::plan::{
+    FIRST_MIXED_SEED, FIRST_MOVING_SEED, Plan, SEEDS_WITH_UPGRADES, SEEDS_WITHOUT_ROOM,
+};
 use crate::run::{simulate, simulate_traced};
 use crate::soak::Soak;
 
@@ -22,12 +24,20 @@ fn random_runs_keep_every_promise_and_reach_every_rare_branch() {
     let first = SEEDS_WITH_UPGRADES.start;
     let mut upgrades = Soak::run(first..first + 300, None, threads(), 1, |_| {});
     assert!(upgrades.failures.is_empty(), "{:#?}", upgrades.failures);
+    let first = SEEDS_WITHOUT_ROOM.start;
+    let without_room = Soak::run(first..first + 500, None, threads(), 1, |_| {});
+    assert!(without_room.failures.is_empty(), "{:#?}", without_room.failures);
+    // These have both moves and priorities.
+    let first = FIRST_MOVING_SEED + (3 << 9);
+    let moving = Soak::run(first..first + 512, None, threads(), 1, |_| {});
+    assert!(moving.failures.is_empty(), "{:#?}", moving.failures);
     upgrades.coverage.variants.merge(&soak.coverage.variants);
-    // Only the scenarios move a seat, give machines a priority, or promote a successor.
-    let left_out = ["Input::Promoted", "Change::Move", "Change::HandOver", "PingMessage::Bid"];
+    // Only the scenarios promote a successor.
+    let left_out = ["Input::Promoted", "Change::HandOver"];
     let mut missing = soak.coverage.variants.missing();
     missing.retain(|it| !left_out.contains(&it.as_str()));
-    assert_eq!(missing, ["Change::FinishUpgrade"]);
+    assert_eq!(missing, ["Change::FinishUpgrade", "Change::Move", "PingMessage::Bid"]);
+    upgrades.coverage.variants.merge(&moving.coverage.variants);
     assert_eq!(upgrades.coverage.variants.missing(), left_out, "no run exercised these");
 }
 
@@ -39,7 +49,7 @@ fn every_mix_of_features_keeps_every_promise() {
             it.compactor.is_some(),
             it.has_leases,
             it.has_users,
-            it.has_clears(),
+            it.has_range_tombstones(),
             it.reads_the_past(),
             it.latency.late_ack_max.is_some(),
             it.has_upgrades,

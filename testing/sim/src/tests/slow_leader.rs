@@ -278,6 +278,27 @@ pub fn a_change_of_leader_that_did_not_help_is_not_repeated() {
     breaks(Promise::Liveness, Mutant::NoBackoff, &Plan::plain(Strict, 5), scenario);
 }
 
+/// Whoever leads is starved while it compacts, and well in between. So each change seems to have helped.
+#[test]
+pub fn leadership_stops_going_round_among_nodes_that_starve_now_and_then() {
+    let scenario: Scenario = |world| {
+        let term = world.node(0).term().0;
+        for _ in 0..5 {
+            let leader = world.leader().expect("the scenario has a leader here");
+            world.machines[leader].cpu = STARVED;
+            let calls = write_for(world, 0, 4 * SECOND)?;
+            world.machines[leader].cpu = AMPLE_CPU;
+            world.run_for(4 * SECOND)?;
+            expect_success(world, calls)?;
+        }
+        let elections = world.node(0).term().0 - term;
+        require!(elections == 2, Liveness, "there were {elections} elections");
+        expect_it_to_give_way(world, |it, at| it.network.set_uplink(at, DISTANT))
+    };
+    heals(&Plan::plain(Strict, 5), scenario);
+    breaks(Promise::Liveness, Mutant::LeadershipGoesRound, &Plan::plain(Strict, 5), scenario);
+}
+
 /// Whoever leads is far from the others, as if its own traffic delayed it.
 #[test]
 fn a_change_of_a_distant_leader_that_did_not_help_is_not_repeated() {

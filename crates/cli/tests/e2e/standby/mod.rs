@@ -273,15 +273,16 @@ async fn with_tls_a_standby_needs_the_very_certificate_that_was_admitted() {
     standby.flags += &certificates.as_peer("elsewhere");
     standby.start();
     standby.await_reason("s1 is not admitted: run").await;
-    let add = async |name| {
+    let add = async |name, flags| {
         let file = certificates.file_of(name);
         let at = &member.client;
-        tidemark(&format!("standby add s1 --endpoints {at} --peer-cert {}", file.display())).await
+        tidemark(&format!("standby add s1 --endpoints {at} --peer-cert {} {flags}", file.display()))
+            .await
     };
-    assert_says(&add("absent").await.unwrap_err(), "absent.pem");
-    add("member").await.unwrap();
+    assert_says(&add("absent", "").await.unwrap_err(), "absent.pem");
+    add("member", "--shared-key").await.unwrap();
     standby.await_reason("s1 is not admitted with this certificate").await;
-    add("elsewhere").await.unwrap();
+    add("elsewhere", "").await.unwrap();
     let revision = sell(&standby, "slot", "ada").await;
     assert_eq!(owner(member, "slot").await, Some(("ada".to_owned(), revision)));
 }

@@ -192,9 +192,9 @@ fn a_node_that_is_told_to_stop_saves_all_that_it_knows_to_be_committed() {
 }
 
 /// Counts how often it has been shown a tick, and how often it has been polled.
-struct CountingChore(Arc<[AtomicU64; 2]>);
+struct CountingBackgroundTask(Arc<[AtomicU64; 2]>);
 
-impl Chore for CountingChore {
+impl BackgroundTask for CountingBackgroundTask {
     fn observe(&mut self, _: Moment) {
         self.0[0].fetch_add(1, Relaxed);
     }
@@ -210,9 +210,9 @@ impl Chore for CountingChore {
 }
 
 #[test]
-fn every_node_shows_its_chores_each_tick_and_only_a_leader_polls_them() {
+fn every_node_shows_its_background_tasks_each_tick_and_only_a_leader_polls_them() {
     let (mut host, counts) = (Host::without_cluster(LIMITS), Arc::<[AtomicU64; 2]>::default());
-    host.core.add_chore(CountingChore(counts.clone()));
+    host.core.add_background_task(CountingBackgroundTask(counts.clone()));
     let three_ticks = |host: &mut Host| {
         counts.iter().for_each(|count| count.store(0, Relaxed));
         (0..3).for_each(|_| host.run(Input::Tick));

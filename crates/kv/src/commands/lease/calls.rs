@@ -141,7 +141,7 @@ impl Kind for LeaseTimeToLiveRequest {
             // An attachment alone proves nothing, since version 0.1 may have missed its key's row.
             let of_lease = OfLease { keys: rows.before, lease: self.id };
             of_lease.scan(Table::Keys, Span::From(b""), &mut |row| {
-                if row.hidden_at(of_lease.clears()).is_some() {
+                if row.hidden_at(of_lease.range_tombstones()).is_some() {
                     return Ok(());
                 }
                 let key = Bytes::copy_from_slice(row.key);

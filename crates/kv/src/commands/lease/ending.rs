@@ -47,7 +47,7 @@ fn remove(rows: &mut Rows<'_, impl Keys>, id: i64, lease: Lease) -> Result<bool,
     let weight_max = rows.context.listed_weight_max.unwrap_or(usize::MAX);
     let mut budget = ByteBudget::new(DELETION_BYTES_MAX.min(weight_max));
     let is_whole = scan_while(keys, (Table::Attachments, named.attachments()), |attachment| {
-        if is_of_hidden_key(attachment, keys.clears()) {
+        if is_of_hidden_key(attachment, keys.range_tombstones()) {
             return Ok(true);
         }
         let (key, effects_before) = (attached_key(attachment.key), rows.effects.len());

@@ -29,8 +29,8 @@ pub fn quarantine_ends_in(entries: &[Entry], quarantine: &mut Quarantine) {
             continue;
         }
         for effect in Effects::of(entry).flatten() {
-            if let Some(clear) = effect.begun_clear() {
-                keys.insert(clear.span());
+            if let Some(range_tombstone) = effect.begun_range_tombstone() {
+                keys.insert(range_tombstone.span());
             } else if effect.table == Table::Keys {
                 keys.insert(Span::Key(&effect.key));
             }

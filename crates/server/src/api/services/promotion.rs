@@ -55,13 +55,11 @@ async fn obey(
             }
             audit::note_request(who, format_args!("{order:?}"));
         }
-        Order::HandOver(successor) if before.found.is_none() => {
+        Order::HandOver(pledge) if before.found.is_none() => {
             Audience::CurrentOperators.admit(backend, who).await?;
-            // The driver refuses if the standby has gone on to a rival's successor, which must not be asked.
-            if desk.pass_on(order.clone()).await?.found.is_none() {
-                let change = Change::HandOver(successor.clone());
-                backend.operate(who, Operation::Change(change)).await?;
-            }
+            let (predecessor, successor) = (pledge.predecessor, pledge.successor.clone());
+            let change = Change::HandOver { predecessor, successor };
+            backend.operate(who, Operation::Change(change)).await?;
         }
         Order::Claim(handover) => {
             let entry =

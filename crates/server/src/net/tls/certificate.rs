@@ -10,7 +10,7 @@ use tidemark_etcd::certificate::Fields;
 use super::Stream;
 
 /// The certificate that a peer showed in a handshake that succeeded.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct PeerCertificate {
     /// The peer's own certificate, and then any intermediate ones.
     chain: Vec<CertificateDer<'static>>,

@@ -272,8 +272,12 @@ impl PeerTls {
 
     /// Whether this node's own certificate [carries](PeerCertificate::carries_name) that name.
     pub(crate) fn carries_name(&self, name: &str) -> bool {
-        let own = self.0.as_ref().and_then(|it| PeerCertificate::new(it.borrow().chain.clone()));
-        own.is_some_and(|it| it.carries_name(name))
+        self.own_certificate().is_some_and(|it| it.carries_name(name))
+    }
+
+    /// What this node shows to its peers, if they have TLS.
+    pub(crate) fn own_certificate(&self) -> Option<PeerCertificate> {
+        PeerCertificate::new(self.0.as_ref()?.borrow().chain.clone())
     }
 
     /// Shakes hands with the member dialled as `host`, whose certificate must name that host.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidemark_core::watchdog::{LONG_WORK_TICKS, Lane, SHORT_WORK_TICKS, Watchdog};
+use tidemark_kv::auth::Standbys;
 use tidemark_kv::{Integrity, Membership, Progress, has_corrupt_effects, kind, link};
 use tidemark_log::{Entry, Error, Index, Reader};
 use tidemark_replica::Stall;
@@ -52,6 +53,7 @@ pub(super) struct Worker<R> {
     bytes_since_snapshot: usize,
     /// The changes of users and roles as of the last snapshot that this thread started.
     saved_policy_changes: u64,
+    saved_standbys: Arc<Standbys>,
     /// The index that the last snapshot started by this thread will reach.
     snapshot_target: Index,
     snapshot_began: Instant,
@@ -89,6 +91,7 @@ impl<R: FnMut(Report)> Worker<R> {
             stats,
             bytes_since_snapshot: 0,
             saved_policy_changes: 0,
+            saved_standbys: Arc::default(),
             snapshot_target: Index(0),
             snapshot_began: now,
             poll_at: now,
@@ -271,6 +274,10 @@ impl<R: FnMut(Report)> Worker<R> {
         if policy.is_on() && policy.changes() != self.saved_policy_changes {
             return true;
         }
+        // It also judges its peers by that, and would give a removed standby the entries in its log.
+        if self.saved_standbys != *policy.standbys() {
+            return true;
+        }
         let (stats, limit) = (&self.stats, self.config.snapshot_after_bytes as u64);
         let bytes = stats.replaced_bytes.max(self.bytes_since_snapshot as u64);
         let is_cheap = stats.buffered_blob_bytes <= limit / 32;
@@ -278,7 +285,9 @@ impl<R: FnMut(Report)> Worker<R> {
     }
 
     fn start_snapshot(&mut self) -> Result<(), StoreError> {
-        self.saved_policy_changes = self.store.policy().changes();
+        let policy = self.store.policy();
+        self.saved_policy_changes = policy.changes();
+        self.saved_standbys = policy.standbys().clone();
         if self.applied > self.snapshot_target.max(self.stats.snapshot.index) {
             self.store.start_snapshot()?;
             self.snapshot_began = Instant::now();

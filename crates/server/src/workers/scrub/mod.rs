@@ -20,12 +20,14 @@ use tidemark_task::{BackgroundTask, TaskQueue};
 /// Every step counts as at least this many bytes, which covers the cost of opening a file.
 const STEP_BYTES_MIN: usize = 4 << 10;
 /// The steps may make up for this much of a delay, such as the wait for this member's turn.
-const CREDIT_MAX: Duration = Duration::from_secs(3);
+const CREDIT_MAX: Duration = Duration::from_secs(10);
+/// A delay of more than this is no mere wait for a turn, so the scrub stops yielding to the writes.
+const DELAY_MAX: Duration = Duration::from_millis(2500);
 
 /// How hard the scrub works.
 #[derive(Clone, Copy, Debug)]
 pub struct ScrubConfig {
-    /// The rate at which the state is read, if the scheduler allows it. This is `--scrub-rate`. The
+    /// The rate at which the state is read. This is `--scrub-rate`. The
     /// log, which is small and soon truncated, is read at half of that rate.
     pub bytes_per_sec: u64,
     /// A state that would take longer than this at that rate is read faster.
@@ -67,15 +69,28 @@ impl Schedule {
         if log <= state { (Part::Log, log) } else { (Part::State, state) }
     }
 
-    /// Schedules a part's next step, after one that has `read` so many bytes or has ended its pass.
-    fn advance(&mut self, part: Part, read: Option<usize>, now: Instant) {
+    fn rate(&self, part: Part) -> f64 {
         let rate = self.config.bytes_per_sec.max(1) as f64;
-        let rate = match part {
+        match part {
             Part::Log => rate / 2.0,
             Part::State => {
                 rate.max(self.state_bytes as f64 / self.config.pass_time_max.as_secs_f64())
             }
-        };
+        }
+    }
+
+    /// The rate that the scheduler must allow, however slow the writes are. Half of it makes up for the delay, and
+    /// serves the comparison of rows, which has the same class.
+    ///
+    /// Under lasting load, a pass over 2 TB would otherwise take twelve days, in which every copy of a value may rot.
+    fn least_rate(&self, now: Instant) -> f64 {
+        let is_late = now > self.next().1 + DELAY_MAX;
+        if is_late { 2.0 * (self.rate(Part::Log) + self.rate(Part::State)) } else { 0.0 }
+    }
+
+    /// Schedules a part's next step, after one that has `read` so many bytes or has ended its pass.
+    fn advance(&mut self, part: Part, read: Option<usize>, now: Instant) {
+        let rate = self.rate(part);
         let due = &mut self.due[part as usize];
         *due = read.map_or(now + self.config.rest, |bytes| {
             let start = now.checked_sub(CREDIT_MAX).unwrap_or(now).max(*due);
@@ -124,6 +139,7 @@ impl<F: FnMut(Index)> Passes<F> {
             let (read, now) = (read.map(|bytes| bytes.max(STEP_BYTES_MIN)), Instant::now());
             schedule.state_bytes = self.store.stats().disk_bytes;
             schedule.advance(part, read, now);
+            scheduler.set_least_rate(Class::Scrub, schedule.least_rate(now));
             let mut turn = scheduler.turn(Class::Scrub, read.unwrap_or(0));
             if turn.any(|nap| queue.recv_timeout(nap).is_err()) {
                 return;

@@ -91,3 +91,20 @@ fn two_terabytes_are_read_in_twelve_hours_in_one_turn_of_five() {
     }
     assert_eq!((now - began).as_secs() / 60, 12 * 60);
 }
+
+#[test]
+fn a_pass_keeps_its_time_although_the_scheduler_gives_only_the_least() {
+    const PIECE: usize = 256 << 10;
+    const FLOOR: f64 = (2 << 20) as f64;
+    let (config, began) = (ScrubConfig::default(), Instant::now());
+    let mut schedule = Schedule { state_bytes: 2 << 40, ..Schedule::new(config, began) };
+    let (mut now, mut left) = (began, (2 << 40) / PIECE);
+    while left > 0 {
+        let (part, due) = schedule.next();
+        now = now.max(due);
+        schedule.advance(part, Some(PIECE), now);
+        now += Duration::from_secs_f64(PIECE as f64 / schedule.least_rate(now).max(FLOOR));
+        left -= usize::from(part == Part::State);
+    }
+    assert_eq!((now - began).as_secs() / 60, 12 * 60);
+}

@@ -42,12 +42,24 @@ impl Ballast {
         }
     }
 
-    /// Gives half of it to the file system, and says whether there was any to give. The other half
-    /// stays, because whatever filled the disk may take this half too.
+    /// Gives half of it to the file system, and says whether there was any to give.
     pub fn release_half(&self) -> bool {
+        self.release((self.bytes() / 2).max(PIECE_BYTES_MIN))
+    }
+
+    /// Gives this much of it to the file system, and says whether there was any to give.
+    pub fn release(&self, released_bytes: u64) -> bool {
         let bytes = self.bytes();
-        let kept_bytes = if bytes > PIECE_BYTES_MIN { bytes / 2 } else { 0 };
-        let released = bytes > 0 && self.open().and_then(|file| file.set_len(kept_bytes)).is_ok();
+        let mut kept_bytes = bytes.saturating_sub(released_bytes) / 4096 * 4096;
+        let released = bytes > 0
+            && match self.open().and_then(|file| file.set_len(kept_bytes)) {
+                // At its quota, Btrfs shortens no file, but still deletes one.
+                Err(error) if error.kind() == std::io::ErrorKind::QuotaExceeded => {
+                    kept_bytes = 0;
+                    fs::remove_file(&self.path).is_ok()
+                }
+                shortened => shortened.is_ok(),
+            };
         if released {
             tracing::warn!(kept_bytes, "the disk is full; released part of the ballast");
         }

@@ -51,7 +51,7 @@ impl Budget {
     }
 
     /// With this much free, the alarm ends, whichever level the disk was at.
-    pub fn all_clear_bytes(self) -> u64 {
+    pub fn all_range_tombstone_bytes(self) -> u64 {
         self.reserve_bytes().saturating_add(self.base_bytes / 2)
     }
 

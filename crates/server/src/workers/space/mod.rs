@@ -4,21 +4,23 @@
 //! 1. The *reserve* ([`budget`]). Near it, the log and the state give back what they can. Below
 //!    it, the node raises the `NOSPACE` alarm, and puts are refused if no majority has room.
 //! 2. The *ballast* ([`ballast`]), for when another program takes the reserve. It is released
-//!    piece by piece, so that elections, deletes and snapshots can still be written.
+//!    piece by piece, so that elections, deletes and snapshots can still be written. One
+//!    [`account`] says who gets the last room, and entries that would not fit wait.
 //! 3. If the log or the state fails all the same, for lack of space or of file descriptors, the node
 //!    is *exhausted*. It treats that part as hung, and restarts in place once it can write again.
 //!
+//! A refused write also shows a [`quota`] that `statvfs` hides.
 //! While there is plenty of space, some of it is spent on a longer log ([`retention`]).
 //!
 //! The measuring has a thread of its own, because even `statvfs` can hang.
 
+mod account;
 mod ballast;
 mod budget;
+mod quota;
 mod retention;
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::io;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,8 +34,10 @@ use tidemark_replica::Space;
 use tidemark_store::{Store, Summary};
 use tidemark_task::BackgroundTask;
 
+use self::account::{Account, Caution, Need, WORKING_BYTES};
 pub(crate) use self::ballast::Ballast;
 use self::budget::Budget;
+use self::quota::Quota;
 use crate::config::Config;
 use crate::mailbox::Mailbox;
 
@@ -49,16 +53,17 @@ const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 /// Once space was short, it is given back for this much longer. Otherwise the work would stop as
 /// soon as the reserve was out of sight, and most of what a large delete frees would stay taken.
 const RECLAIM_AFTERWARDS: Duration = Duration::from_secs(30);
-/// What a node needs free to open its log and its state, and to go on writing small entries.
-const WORKING_BYTES: u64 = 1 << 20;
+/// A quota is measured at most this often after refused writes, and at least this often during the alarm.
+const TRIAL_PAUSE_MIN: Duration = Duration::from_millis(200);
+const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(5);
 /// An exhausted node restarts no sooner than this after its last start.
 const UPTIME_MIN: Duration = Duration::from_secs(2);
 
 /// What the measuring thread reports to the driver.
 pub(crate) enum SpaceEvent {
-    /// The level of free space has changed. The driver must act on this at once, because a fast
-    /// disk can fill a small reserve in less than one tick.
-    Changed,
+    /// The level of free space has changed, or the log's room has been measured. The driver must act on
+    /// this at once, because a fast disk can fill a small reserve in less than one tick.
+    Measured,
     /// The node was exhausted, and now has the space and the file descriptors to start again.
     RoomFound,
 }
@@ -73,8 +78,10 @@ pub(crate) struct Reading {
     base_reserve_bytes: u64,
     /// The ballast, if the state's disk has it and a state that only a fetch can shrink. Otherwise 0.
     ballast_for_fetch_bytes: u64,
+    /// Whether the [`account`] keeps the room for a fetch.
+    has_room_for_fetch: bool,
     /// The free space that would refill the ballast and end the alarm.
-    all_clear_bytes: u64,
+    all_range_tombstone_bytes: u64,
     /// The free space that would refill the ballast and leave the reserve.
     no_alarm_bytes: u64,
     /// The free space that would refill the ballast and leave the disk ample.
@@ -87,9 +94,11 @@ pub(crate) struct Reading {
     fetch_room_bytes: u64,
     /// The most missed log that could fit, with half of the ballast. It includes one segment, because the
     /// leader counts in whole ones.
-    log_room_bytes: u64,
-    /// All that the log could still write, if the disk is [at its floor](Worker::last_room_bytes).
-    last_room_bytes: Option<u64>,
+    missed_log_bytes_max: u64,
+    /// See [`Account::log_room_bytes_max`].
+    log_room_bytes_max: u64,
+    /// How much the log may take until the next measurement, if the node has raised the alarm.
+    pub log_room_bytes: Option<u64>,
     /// How much log the disk can afford beyond `--log-retain`. It is 0 if that flag is set.
     pub extra_log_bytes: u64,
     /// See [`retention::log_outweighs_state`].
@@ -102,29 +111,20 @@ impl Reading {
     /// Whatever is written during the pause can come out of the reserve. So a disk that is filling
     /// up is measured more and more often as it nears its reserve.
     fn pause_after(self, previous: Self) -> Duration {
-        if self.space == Space::Critical {
-            return PAUSE_MAX / 2;
-        }
         let is_filling = self.space.has_room_for_puts() && self.free_bytes < previous.free_bytes;
         let pause_min = if is_filling { PAUSE_MIN_WHILE_FILLING } else { PAUSE_MIN };
         let headroom = self.free_bytes.saturating_sub(self.reserve_bytes);
         Duration::from_secs_f64(headroom as f64 / FILL_BYTES_PER_SEC).clamp(pause_min, PAUSE_MAX)
     }
 
-    /// How much of a backlog a node that has raised the alarm may take in one tick. Several ticks may pass
-    /// until the next measurement, and the state may copy what the log has taken.
-    pub fn backlog_ration(self) -> Option<u64> {
-        (!self.space.has_room_for_puts()).then_some(self.free_bytes / 16 + 1)
-    }
-
     /// Whether the log that this node has missed cannot fit, by the summary of the `leaders_state`.
     ///
     /// The leader counts its log in whole segments, so that test lets too much pass. The missed values that are still live
-    /// are never more than the missed log. A node that spent its last room on those could help no commit, and record no vote.
+    /// are never more than the missed log. A node that spent its ballast on those could still help no commit.
     pub fn lacks_room_for_log(self, leaders_state: Summary) -> bool {
         leaders_state.log_bytes.is_some_and(|log_bytes| {
-            log_bytes > self.log_room_bytes
-                || self.last_room_bytes.is_some_and(|room| leaders_state.later_bytes > room)
+            log_bytes > self.missed_log_bytes_max
+                || leaders_state.later_bytes > self.log_room_bytes_max
         })
     }
 
@@ -132,8 +132,10 @@ impl Reading {
     ///
     /// A damaged state can give up neither garbage nor history, so only a fetch frees that space. The ballast
     /// then counts towards the quarter. Enough is left that the fetch does not release any of it.
+    /// If the account keeps the room for the fetch, no entry can take it meanwhile, so the least reserve will do.
     pub fn fetch_reserve_bytes(self) -> u64 {
         let uncovered = self.base_reserve_bytes.saturating_sub(4 * self.ballast_for_fetch_bytes);
+        let uncovered = if self.has_room_for_fetch { 0 } else { uncovered };
         uncovered.max(8 * WORKING_BYTES).min(self.base_reserve_bytes)
     }
 
@@ -151,10 +153,13 @@ impl Reading {
         let has_alarm = !self.space.has_room_for_puts();
         let left_bytes =
             if refuses_puts && missed_bytes > 0 { self.ample_bytes } else { self.no_alarm_bytes };
-        let wanted_bytes = self.all_clear_bytes.max(left_bytes.saturating_add(missed_bytes));
+        let wanted_bytes =
+            self.all_range_tombstone_bytes.max(left_bytes.saturating_add(missed_bytes));
         let for_alarm = has_alarm.then(|| wanted_bytes.saturating_sub(self.free_bytes));
         let for_state = unfit_bytes.map(|bytes| {
-            bytes.saturating_add(self.all_clear_bytes).saturating_sub(self.state_free_bytes)
+            bytes
+                .saturating_add(self.all_range_tombstone_bytes)
+                .saturating_sub(self.state_free_bytes)
         });
         for_alarm.max(for_state).unwrap_or(0)
     }
@@ -179,8 +184,9 @@ impl Reading {
 pub(crate) struct SpaceMonitor {
     latest: Mutex<Reading>,
     is_exhausted: AtomicBool,
-    /// The size of the fetch that would free room on this full disk, if there is one.
+    /// The size of the fetch for which this full disk makes room, if there is one.
     freeing_bytes: Mutex<Option<u64>>,
+    overdue_append_bytes: Mutex<Option<u64>>,
 }
 
 impl SpaceMonitor {
@@ -196,6 +202,10 @@ impl SpaceMonitor {
             config: config.clone(),
             has_two_disks: !config.state_shares_the_log_disk(),
             ballast: Ballast::in_dir(&config.data_dir),
+            caution: Caution::default(),
+            quota: Quota::in_dir(&config.data_dir),
+            tried_at: None,
+            refused_writes: 0,
             log: Arc::downgrade(log),
             store: Arc::downgrade(store),
             events,
@@ -204,6 +214,7 @@ impl SpaceMonitor {
             short_until: Instant::now(),
         };
         worker.measure(&monitor);
+        worker.measure_quota_if_due(&monitor);
         let weak_monitor = Arc::downgrade(&monitor);
         let thread = BackgroundTask::<()>::spawn("disk-space", move |_| {
             while let Some(pause) = weak_monitor.upgrade().map(|monitor| worker.step(&monitor)) {
@@ -221,13 +232,14 @@ impl SpaceMonitor {
 
     /// Returns whether a fetch of the leader's state would fit, and would leave this full disk able to take entries
     /// again. That is so after deletes which come behind puts that cannot fit. The ballast then gives way to it.
-    pub fn make_room_for(&self, leaders_state: Option<Summary>) -> bool {
+    /// It also does if the fetch `is_needed`, because this node is behind the log in a cluster that takes only deletes.
+    pub fn make_room_for(&self, leaders_state: Option<Summary>, is_needed: bool) -> bool {
         let disk = self.latest();
         let freeing_bytes = leaders_state.and_then(|it| {
             let (bytes, whole_bytes) =
                 (it.later_bytes + it.table_bytes, it.value_bytes + it.table_bytes);
             let frees_enough = whole_bytes + disk.base_reserve_bytes / 2 <= disk.copy_bytes;
-            (frees_enough && bytes <= disk.fetch_room_bytes).then_some(bytes)
+            ((frees_enough || is_needed) && bytes <= disk.fetch_room_bytes).then_some(bytes)
         });
         *self.freeing_bytes.lock() = freeing_bytes;
         freeing_bytes.is_some()
@@ -237,6 +249,20 @@ impl SpaceMonitor {
     /// [`SpaceEvent::RoomFound`] follows once a restart would succeed.
     pub fn note_exhausted(&self) {
         self.is_exhausted.store(true, Relaxed);
+    }
+
+    /// Notes whether an append has waited too long for room. The ballast then gives way to it.
+    pub fn note_overdue_append(&self, bytes: Option<u64>) {
+        *self.overdue_append_bytes.lock() = bytes;
+    }
+
+    fn need(&self) -> Need {
+        let overdue_bytes = *self.overdue_append_bytes.lock();
+        if self.is_exhausted() {
+            Need::Restart
+        } else {
+            overdue_bytes.map_or(Need::None, Need::Append)
+        }
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -255,6 +281,11 @@ struct Worker {
     /// Whether the state is on another file system than the log, and so has to copy every value.
     has_two_disks: bool,
     ballast: Ballast,
+    caution: Caution,
+    quota: Quota,
+    /// When the quota was last measured, and how many writes of the log had been refused by then.
+    tried_at: Option<Instant>,
+    refused_writes: u64,
     log: Weak<Log>,
     store: Weak<Store>,
     events: Mailbox<SpaceEvent>,
@@ -269,9 +300,10 @@ impl Worker {
     fn step(&mut self, monitor: &SpaceMonitor) -> Duration {
         let previous = monitor.latest();
         self.measure(monitor);
+        self.measure_quota_if_due(monitor);
         let reading = monitor.latest();
-        if monitor.is_exhausted() {
-            self.check_room_to_restart(reading);
+        if monitor.is_exhausted() && self.can_restart(reading) {
+            self.events.post(SpaceEvent::RoomFound);
         }
         // Checkpoints are given up here, and a second's delay could cost the disk its reserve.
         let has_become_short = previous.space == Space::Ample && reading.space != Space::Ample;
@@ -285,10 +317,14 @@ impl Worker {
     }
 
     fn measure(&mut self, monitor: &SpaceMonitor) {
-        let (log_disk, state_disk) =
-            (measure_disk(&self.config.log_dir()), measure_disk(&self.config.state_dir()));
-        let Some(store) = self.store.upgrade() else { return };
-        let (config, stats) = (&self.config, store.stats());
+        let (Some(store), Some(log)) = (self.store.upgrade(), self.log.upgrade()) else { return };
+        let (config, stats, log_stats) = (&self.config, store.stats(), log.stats());
+        // The log is only borrowed, and measuring the disk can hang.
+        drop(log);
+        let state_disk =
+            measure_disk(&config.state_dir()).map(|it| it.after(self.quota.hidden_bytes()));
+        let log_disk =
+            if self.has_two_disks { measure_disk(&config.log_dir()) } else { state_disk };
         let budget_of = |disk: Disk| {
             Budget::new(config.disk_reserve_bytes, config.segment_bytes, disk.size_bytes)
                 .with_compaction(stats.compaction_space_bytes.max(stats.deletion_space_bytes))
@@ -299,33 +335,46 @@ impl Worker {
         let (free_bytes, budget) = (disk.free_bytes, budget_of(disk));
         let state_free_bytes = state_disk.unwrap_or(disk).free_bytes;
         let freeing_bytes = monitor.freeing_bytes.lock().filter(|_| !self.has_two_disks);
-        let awaits_fetch = freeing_bytes.is_some()
-            || (!self.has_two_disks && Store::keeps_damaged_state(&config.state_dir()));
+        let awaits_fetch = !self.has_two_disks && Store::keeps_damaged_state(&config.state_dir());
         let fetch_bytes = freeing_bytes.map_or(0, |bytes| bytes + 2 * WORKING_BYTES);
         let spare_ballast_bytes = if self.has_two_disks { 0 } else { self.ballast.bytes() / 2 };
 
         let missing_bytes = self.ballast.missing_bytes(budget.ballast_bytes());
         let before = monitor.latest().space;
         let space = budget.classify(free_bytes.saturating_sub(missing_bytes), before);
-        if space < Space::Critical && missing_bytes > 0 {
+        // During the alarm, the state may be counting on that room for a snapshot or a rewrite.
+        if space.has_room_for_puts() && missing_bytes > 0 {
             self.ballast.fill(budget.ballast_bytes());
         }
-        // Space comes back only after a snapshot, and after the repair of a file that holds the log, so there must be
-        // room for those. The last eighth of the ballast is for a restart.
-        let repair_bytes = || if self.has_two_disks { 0 } else { store.held_log_repair_bytes() };
-        let snapshot_bytes = stats.snapshot_space_bytes - unwritten_bytes;
-        if space == Space::Critical
-            && free_bytes < WORKING_BYTES + fetch_bytes + snapshot_bytes + repair_bytes()
-            && self.ballast.bytes() > budget.ballast_bytes() / 8
+        let needs_repair = space == Space::Critical && !self.has_two_disks;
+        let account = Account {
+            free_bytes,
+            log_reserved_bytes: log_stats.reserved_bytes,
+            ballast_bytes: self.ballast.bytes(),
+            full_ballast_bytes: budget.ballast_bytes(),
+            snapshot_bytes: stats.snapshot_space_bytes - unwritten_bytes,
+            fetch_bytes,
+            repair_bytes: if needs_repair { store.held_log_repair_bytes() } else { 0 },
+        };
+        let for_log = Account { free_bytes: log_disk.unwrap_or(disk).free_bytes, ..account };
+        let need = monitor.need();
+        if (space == Space::Critical || need != Need::None)
+            && let Some(bytes) = self.caution.release(account, need, Instant::now())
         {
-            self.ballast.release_half();
+            self.ballast.release(bytes);
+            // Under a quota, `statvfs` may not show what that has freed.
+            self.tried_at = None;
         }
+        // A state with a disk of its own copies what the log takes, so that disk sets the pace. It stops no delete.
+        let pace_bytes =
+            if self.has_two_disks { free_bytes.max(2 * WORKING_BYTES) } else { u64::MAX };
 
         let was_short = Instant::now() < self.short_until;
         if space != Space::Ample {
             self.short_until = Instant::now() + RECLAIM_AFTERWARDS;
         }
-        store.set_free_space(state_free_bytes, Instant::now() < self.short_until);
+        let trusted_bytes = self.caution.trusted_bytes(state_free_bytes, Instant::now());
+        store.set_free_space(trusted_bytes, Instant::now() < self.short_until);
         let extra_log_bytes = self.extra_log_bytes(
             budget.spare_bytes(free_bytes),
             stats.disk_bytes,
@@ -336,46 +385,66 @@ impl Worker {
             free_bytes,
             reserve_bytes: budget.reserve_bytes(),
             base_reserve_bytes: budget.base_bytes(),
-            all_clear_bytes: budget.all_clear_bytes().saturating_add(missing_bytes),
+            all_range_tombstone_bytes: budget
+                .all_range_tombstone_bytes()
+                .saturating_add(missing_bytes),
             no_alarm_bytes: budget.reserve_bytes().saturating_add(missing_bytes),
             ample_bytes: budget.ample_bytes().saturating_add(missing_bytes),
             ballast_for_fetch_bytes: if awaits_fetch { self.ballast.bytes() } else { 0 },
+            has_room_for_fetch: freeing_bytes.is_some(),
             state_free_bytes,
             copy_bytes: stats.copy_bytes,
             fetch_room_bytes: (state_free_bytes + spare_ballast_bytes)
                 .saturating_sub(3 * WORKING_BYTES),
-            log_room_bytes: (log_disk.unwrap_or(disk).free_bytes)
-                .saturating_add(self.ballast.bytes() / 2 + self.config.segment_bytes),
-            last_room_bytes: self.last_room_bytes(
-                log_disk.unwrap_or(disk),
-                budget,
-                stats.snapshot_space_bytes - unwritten_bytes,
-            ),
+            missed_log_bytes_max: (for_log.free_bytes)
+                .saturating_add(account.ballast_bytes / 2 + self.config.segment_bytes),
+            log_room_bytes_max: for_log.log_room_bytes_max(),
+            log_room_bytes: (!space.has_room_for_puts())
+                .then(|| for_log.log_room_bytes().min(pace_bytes)),
             extra_log_bytes,
             log_outweighs_state: retention::log_outweighs_state(
-                self.log.upgrade().map_or(0, |log| log.stats().log_bytes),
+                log_stats.log_bytes,
                 stats.copy_bytes + stats.snapshot_space_bytes,
                 config.segment_bytes,
             ),
         };
         *monitor.latest.lock() = reading;
+        if let Some(log) = self.log.upgrade() {
+            log.limit_segment_growth(for_log.segment_bytes_max());
+            log.limit_reserved_segments(
+                !self.has_two_disks && account.needs_sealed_segment(stats.buffered_blob_bytes),
+            );
+        }
         if space != before {
             self.log.upgrade().inspect(|log| log.set_short_of_space(space != Space::Ample));
-            self.events.post(SpaceEvent::Changed);
             log_change(reading, before, was_short);
+        }
+        if space != before || reading.log_room_bytes.is_some() {
+            self.events.post(SpaceEvent::Measured);
         }
     }
 
-    /// The free space, the ballast and the space that the log has reserved, if the `disk` is at its *floor*: the first
-    /// two barely cover a snapshot and a restart.
-    fn last_room_bytes(&self, disk: Disk, budget: Budget, snapshot_bytes: u64) -> Option<u64> {
-        let room_bytes = disk.free_bytes + self.ballast.bytes();
-        if room_bytes >= snapshot_bytes + budget.ballast_bytes() / 8 + 3 * WORKING_BYTES {
-            return None;
+    /// Makes a trial after a refused write, and from time to time while a quota is the reason for the alarm.
+    fn measure_quota_if_due(&mut self, monitor: &SpaceMonitor) {
+        let reading = monitor.latest();
+        let refused_writes = self.log.upgrade().map_or(0, |log| log.stats().refused_writes);
+        let pause = if monitor.is_exhausted() || refused_writes > self.refused_writes {
+            TRIAL_PAUSE_MIN
+        } else if self.quota.is_suspected()
+            && (self.tried_at.is_none() || !reading.space.has_room_for_puts())
+        {
+            TRIAL_PAUSE_MAX
+        } else {
+            return;
+        };
+        let dir = self.config.state_dir();
+        if self.tried_at.is_none_or(|at| at.elapsed() >= pause)
+            && let Some(shown_bytes) = free_bytes(&dir)
+        {
+            self.quota.measure(&dir, shown_bytes, reading.ample_bytes);
+            (self.tried_at, self.refused_writes) = (Some(Instant::now()), refused_writes);
+            self.measure(monitor);
         }
-        let files = fs::read_dir(self.config.log_dir()).ok()?.flatten();
-        let held_bytes: u64 = files.flat_map(|it| it.metadata()).map(|it| it.blocks() * 512).sum();
-        Some(room_bytes + held_bytes.saturating_sub(self.log.upgrade()?.stats().log_bytes))
     }
 
     fn extra_log_bytes(&self, spare_bytes: u64, state_bytes: u64, swept_bytes: u64) -> u64 {
@@ -390,23 +459,20 @@ impl Worker {
         affordable(state_bytes).saturating_sub(self.config.log_retain_bytes).max(for_sweeps)
     }
 
-    /// Tells the driver if an exhausted node could restart now. `statvfs` knows nothing of quotas
-    /// or of file descriptors, so this also tries a write.
-    fn check_room_to_restart(&self, reading: Reading) {
-        let tried = if reading.free_bytes < WORKING_BYTES {
-            Err(io::ErrorKind::StorageFull.into())
-        } else {
-            try_write(&self.config.data_dir).and_then(|()| try_write(&self.config.state_dir()))
-        };
-        match tried.map_err(|error| error.kind()) {
-            Ok(()) if self.started.elapsed() >= UPTIME_MIN => {
-                self.events.post(SpaceEvent::RoomFound);
-            }
-            Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+    /// Whether an exhausted node could restart now. `statvfs` knows nothing of file descriptors, or of a quota on the
+    /// log's own disk, so this also tries a write. The ballast gives way if that is refused.
+    fn can_restart(&self, reading: Reading) -> bool {
+        let is_writable = |dir: &Path| match quota::try_write(dir, WORKING_BYTES) {
+            Ok(Some(_)) => {
                 self.ballast.release_half();
+                false
             }
-            _ => {}
-        }
+            tried => tried.is_ok(),
+        };
+        reading.free_bytes >= WORKING_BYTES
+            && self.started.elapsed() >= UPTIME_MIN
+            && is_writable(&self.config.data_dir)
+            && is_writable(&self.config.state_dir())
     }
 }
 
@@ -448,19 +514,6 @@ fn measure_disk(dir: &Path) -> Option<Disk> {
     })
 }
 
-fn try_write(dir: &Path) -> io::Result<()> {
-    let path = dir.join("probe");
-    let mut bytes = vec![0; WORKING_BYTES as usize];
-    // Zeroes would take no room on a file system that compresses.
-    fastrand::fill(&mut bytes);
-    let written = File::create(&path).and_then(|mut file| {
-        file.write_all(&bytes)?;
-        file.sync_data()
-    });
-    let _ = fs::remove_file(&path);
-    written
-}
-
 fn log_change(
     Reading { space, free_bytes, reserve_bytes, .. }: Reading,
     before: Space,
@@ -491,7 +544,7 @@ mod tests {
         let disk = Reading {
             free_bytes: 10,
             state_free_bytes: 100,
-            all_clear_bytes: 30,
+            all_range_tombstone_bytes: 30,
             ..Reading::default()
         };
         let asked = |disk: Reading| {
@@ -509,7 +562,7 @@ mod tests {
             fetch_room_bytes: 16 << 20,
             base_reserve_bytes: 48 << 20,
             reserve_bytes: 273 << 20,
-            ballast_for_fetch_bytes: 16 << 20,
+            has_room_for_fetch: true,
             copy_bytes: 75 << 20,
             ..Reading::default()
         };
@@ -517,7 +570,7 @@ mod tests {
         let state =
             Summary { snapshot, value_bytes: 0, later_bytes: 0, table_bytes, log_bytes: None };
         let monitor = SpaceMonitor { latest: disk.into(), ..SpaceMonitor::default() };
-        assert!(monitor.make_room_for(Some(state)));
+        assert!(monitor.make_room_for(Some(state), false));
         let plan = tidemark_store::FetchPlan {
             reserve_bytes: disk.fetch_reserve_bytes(),
             ..Default::default()
@@ -526,12 +579,25 @@ mod tests {
     }
 
     #[test]
+    fn a_fetch_that_frees_nothing_gets_room_only_if_it_is_needed_and_fits() {
+        let disk = Reading { fetch_room_bytes: 10, copy_bytes: 10, ..Reading::default() };
+        let monitor = SpaceMonitor { latest: disk.into(), ..SpaceMonitor::default() };
+        let gets_room = |table_bytes, is_needed| {
+            let snapshot = tidemark_log::Index(1);
+            let state =
+                Summary { snapshot, value_bytes: 5, later_bytes: 0, table_bytes, log_bytes: None };
+            monitor.make_room_for(Some(state), is_needed)
+        };
+        assert!(gets_room(10, true) && !gets_room(10, false) && !gets_room(11, true));
+    }
+
+    #[test]
     fn a_full_node_asks_for_room_for_the_log_that_it_has_missed() {
         let disk = Reading {
             space: Space::Critical,
             free_bytes: 5,
             no_alarm_bytes: 20,
-            all_clear_bytes: 30,
+            all_range_tombstone_bytes: 30,
             ample_bytes: 40,
             ..Reading::default()
         };
@@ -542,9 +608,10 @@ mod tests {
     }
 
     #[test]
-    fn a_node_at_its_floor_refuses_a_backlog_only_if_that_cannot_fit() {
-        let lacks_room = |last_room_bytes, later_bytes| {
-            let disk = Reading { log_room_bytes: 67, last_room_bytes, ..Reading::default() };
+    fn a_full_node_refuses_a_backlog_only_if_that_cannot_fit() {
+        let lacks_room = |log_room_bytes_max, later_bytes| {
+            let disk =
+                Reading { missed_log_bytes_max: 67, log_room_bytes_max, ..Reading::default() };
             let (snapshot, log_bytes) = (tidemark_log::Index(1), Some(64));
             disk.lacks_room_for_log(Summary {
                 snapshot,
@@ -554,9 +621,9 @@ mod tests {
                 log_bytes,
             })
         };
-        assert!(lacks_room(Some(4), 60));
-        assert!(!lacks_room(Some(4), 3), "deletes go on");
-        assert!(!lacks_room(None, 60));
+        assert!(lacks_room(4, 60));
+        assert!(!lacks_room(4, 3), "deletes go on");
+        assert!(!lacks_room(60, 60));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use bytes::Buf;
 use tidemark_kv::lease::{Age, Repair};
 use tidemark_kv::{Table, attachment_key};
 
-use super::{ReadableState, clears_in};
+use super::{ReadableState, range_tombstones_in};
 use crate::error::{At, StoreError};
 use crate::rows::rocks::layout::{OTHER_ROW, ROW, row_key, split_row_key};
 
@@ -18,7 +18,7 @@ impl ReadableState {
         let has = |table, key: &[u8]| {
             db.get(row_key(table, key)).at(records.path()).map(|it| it.is_some())
         };
-        let clears = clears_in(records)?;
+        let range_tombstones = range_tombstones_in(records)?;
         for record in records.with_prefix(ROW).chain(records.with_prefix(OTHER_ROW)) {
             let record = record?;
             let mut row = records.row(&record)?;
@@ -30,7 +30,7 @@ impl ReadableState {
             {
                 broken.extend(row.key.try_get_i64().ok());
             } else if lease != 0
-                && row.hidden_at(&clears).is_none()
+                && row.hidden_at(&range_tombstones).is_none()
                 && !(has(Table::Leases, &lease.to_be_bytes())?
                     && has(Table::Attachments, &attachment_key(lease, row.key))?)
             {

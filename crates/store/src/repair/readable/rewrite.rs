@@ -21,7 +21,7 @@ use tidemark_kv::{
 };
 use tidemark_log::{Entry, Index};
 
-use super::{ReadableState, clears_in};
+use super::{ReadableState, range_tombstones_in};
 use crate::blobs::NewBlobs;
 use crate::config::StoreConfig;
 use crate::database::{ReadOnlyDatabase, create_rows};
@@ -191,7 +191,7 @@ impl Rewrite<'_> {
     /// Gives each key its attachment and its lease, and each lease its deadline.
     fn repair_leases(&mut self) -> Result<(), StoreError> {
         let (rows, mut repair) = (self.rocks.db(), Repair::default());
-        let clears = clears_in(rows)?;
+        let range_tombstones = range_tombstones_in(rows)?;
         for record in rows.with_prefix(ROW).chain(rows.with_prefix(OTHER_ROW)) {
             let record = record?;
             let Some((table, _)) = layout::split_row_key(&record.0) else { continue };
@@ -207,7 +207,7 @@ impl Rewrite<'_> {
                 let attachment = attachment_key(row.meta.lease, row.key).into();
                 let put_at = row.meta.value_id().index;
                 self.set_row(put_at, (Table::Attachments, attachment, Bytes::new()))?;
-                if row.hidden_at(&clears).is_none() {
+                if row.hidden_at(&range_tombstones).is_none() {
                     repair.note_key_of(row.meta.lease);
                 }
             }

@@ -7,8 +7,8 @@
 //! ```
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
-use prost::encoding::decode_varint;
 use tidemark_mutant::mutant;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -47,7 +47,13 @@ pub(super) enum Finding<'a> {
 }
 
 /// The contents of the block that is `stored` at `offset`, if they match their checksum.
-pub(super) fn unpacked(mut stored: Vec<u8>, offset: u64, context: u32) -> Option<Vec<u8>> {
+pub(super) fn unpacked(stored: &[u8], offset: u64, context: u32) -> Option<Vec<u8>> {
+    let mut block = Vec::new();
+    unpack(stored, offset, context, &mut block).map(|()| block)
+}
+
+/// The same, into a `block` that is reused.
+fn unpack(stored: &[u8], offset: u64, context: u32, block: &mut Vec<u8>) -> Option<()> {
     const UNCOMPRESSED: u8 = 0;
     const LZ4: u8 = 4;
     let (mut contents, &[compression, check @ ..]) = stored.split_last_chunk::<5>()?;
@@ -57,14 +63,73 @@ pub(super) fn unpacked(mut stored: Vec<u8>, offset: u64, context: u32) -> Option
     match compression {
         _ if u32::from_le_bytes(check) != expected => None,
         UNCOMPRESSED => {
-            stored.truncate(contents.len());
-            Some(stored)
+            contents.clone_into(block);
+            Some(())
         }
         LZ4 => {
-            let len = i32::try_from(decode_varint(&mut contents).ok()?).ok()?;
-            lz4::block::decompress(contents, Some(len)).ok().filter(|it| it.len() == len as usize)
+            let len = i32::try_from(numbers::<1>(&mut contents)?[0]).ok()?;
+            block.resize(len as usize, 0);
+            let filled = lz4::block::decompress_to_buffer(contents, Some(len), block).ok()?;
+            (filled == block.len()).then_some(())
         }
         _ => None,
+    }
+}
+
+/// Steps through the versions in one block of records after another, and allocates nothing for each.
+#[derive(Default)]
+pub(super) struct Cursor {
+    block: Vec<u8>,
+    /// The entries that are still to come.
+    rest: Range<usize>,
+    /// The present version's key, with its tail.
+    stored_key: Vec<u8>,
+    key_len: usize,
+    value: Option<Range<usize>>,
+}
+
+impl Cursor {
+    /// Goes on with the block that is `stored` at `offset`, if that matches its checksum. A step leads to its first version.
+    pub fn load(&mut self, stored: &[u8], offset: u64, context: u32) -> Option<()> {
+        unpack(stored, offset, context, &mut self.block)?;
+        self.begin()
+    }
+
+    fn begin(&mut self) -> Option<()> {
+        self.rest = 0..parts_of(&self.block)?.0.len();
+        self.stored_key.clear();
+        Some(())
+    }
+
+    pub fn has_more(&self) -> bool {
+        !self.rest.is_empty()
+    }
+
+    /// Moves to the next version, unless that is malformed, or neither a put nor a delete.
+    #[inline]
+    pub fn step(&mut self) -> Option<()> {
+        let mut rest = &self.block[self.rest.clone()];
+        let value_len = take_record(&mut rest, &mut self.stored_key)?.len();
+        self.rest.start = self.rest.end - rest.len();
+        let (key, kind, _) = split_key(&self.stored_key)?;
+        self.key_len = key.len();
+        self.value = match kind {
+            DELETE => None,
+            PUT => Some(self.rest.start - value_len..self.rest.start),
+            _ => return None,
+        };
+        Some(())
+    }
+
+    #[inline]
+    pub fn key(&self) -> &[u8] {
+        &self.stored_key[..self.key_len]
+    }
+
+    /// It is `None` for a delete.
+    #[inline]
+    pub fn value(&self) -> Option<&[u8]> {
+        self.value.clone().map(|it| &self.block[it])
     }
 }
 
@@ -83,6 +148,7 @@ fn from_restart(entries: &[u8], restart: [u8; 4]) -> Option<&[u8]> {
 }
 
 /// Takes a record from `entries`, and turns `key`, which is that of the one before, into its key. Returns its value.
+#[inline]
 fn take_record<'a>(entries: &mut &'a [u8], key: &mut Vec<u8>) -> Option<&'a [u8]> {
     let [shared, unshared, value_len] = numbers(entries)?.map(|it| it as usize);
     key.truncate(shared);
@@ -156,13 +222,28 @@ fn count_before<'a>(
     is_sound.then_some(count)
 }
 
+fn count_separators_before(index: &[u8], tail_bytes: usize, key: &[u8]) -> Option<usize> {
+    let (entries, restarts) = parts_of(index)?;
+    count_before(restarts, key, |restart| {
+        let separator = take_separator(&mut from_restart(entries, restart)?)?;
+        separator.get(..separator.len().checked_sub(tail_bytes)?)
+    })
+}
+
+/// The handles of the entries of an index under which the latest version of any key from `first` to `last` may be.
+pub(super) fn handles_between(
+    index: &[u8],
+    tail_bytes: usize,
+    keys: [&[u8]; 2],
+) -> Option<Vec<Handle>> {
+    let [first, last] = keys.map(|key| count_separators_before(index, tail_bytes, key));
+    Some(handles_in(index)?.into_iter().take(last? + 1).skip(first?).collect())
+}
+
 /// The number and the handle of the first entry of an index under which `key` may be. Its keys have tails of `tail_bytes`.
 pub(super) fn seek(index: &[u8], tail_bytes: usize, key: &[u8]) -> Option<(usize, Handle)> {
     let (entries, restarts) = parts_of(index)?;
-    let number = count_before(restarts, key, |restart| {
-        let separator = take_separator(&mut from_restart(entries, restart)?)?;
-        separator.get(..separator.len().checked_sub(tail_bytes)?)
-    })?;
+    let number = count_separators_before(index, tail_bytes, key)?;
     let mut entry = from_restart(entries, *restarts.get(number)?)?;
     take_separator(&mut entry)?;
     Some((number, take_handle(&mut entry)?))
@@ -205,7 +286,18 @@ pub(super) fn is_shown(sequence: u64, sequence_max: u64) -> bool {
 /// Parses and searches any bytes in every way, for the fuzzer. Nothing may panic, and a sound block must be searched rightly.
 pub fn check_block(block: &[u8], key: &[u8]) {
     let _ = (value_in(block, key), handles_in(block), seek(block, 0, key));
-    let _ = (seek(block, KEY_TAIL_BYTES, key), unpacked(block.to_vec(), 0, 0));
+    let _ = handles_between(block, 0, [&key[..key.len() / 2], key]);
+    let _ = (seek(block, KEY_TAIL_BYTES, key), unpacked(block, 0, 0));
+    let (mut cursor, mut stepped) =
+        (Cursor { block: block.into(), ..Cursor::default() }, Vec::new());
+    let mut is_sound = cursor.begin().is_some();
+    while is_sound && cursor.has_more() {
+        is_sound = cursor.step().is_some();
+        stepped.extend(is_sound.then(|| (cursor.key().into(), cursor.value().map(Box::from))));
+    }
+    let listed =
+        versions_in(block).map(|all| all.into_iter().map(|it| (it.key, it.value)).collect());
+    assert_eq!(is_sound.then_some(stepped), listed);
     let found = find(block, key, u64::MAX);
     let Some(((_, restarts), versions)) = parts_of(block).zip(versions_in(block)) else { return };
     if restarts == [[0; 4]] && versions.is_sorted_by_key(|it| &it.key) {

@@ -26,7 +26,7 @@ impl Contents {
     /// Those of a table that has only the record with this key.
     pub fn of_record(key: &[u8]) -> Self {
         match split_row_key(key) {
-            Some((Table::Keys | Table::Clears, _) | Quarantine::ROW) => Self::Anything,
+            Some((Table::Keys | Table::RangeTombstones, _) | Quarantine::ROW) => Self::Anything,
             Some(_) => Self::OtherRows,
             None if key == GAPS_KEY || key == ENDED_LEASES_KEY => Self::Anything,
             None => Self::NoRows,

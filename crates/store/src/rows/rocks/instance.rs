@@ -400,9 +400,19 @@ impl Rocks {
         first: Index,
         last: Index,
     ) -> Result<Vec<(ValueId, Index)>, StoreError> {
+        self.blob_tombstones_in(&self.view(), first, last)
+    }
+
+    /// The same, as of an earlier `view`.
+    pub fn blob_tombstones_in(
+        &self,
+        view: &RecordView,
+        first: Index,
+        last: Index,
+    ) -> Result<Vec<(ValueId, Index)>, StoreError> {
         let [first, end] =
             [first, last + 1].map(|index| blob_tombstone_key(ValueId { index, ordinal: 0 }));
-        let (view, mut tombstones) = (self.view(), Vec::new());
+        let mut tombstones = Vec::new();
         let mut records = view.cursor(&first, &end, Purpose::Background);
         while let Some((key, bytes)) = records.next()? {
             let corrupt = || StoreError::damaged(&self.path, "a blob tombstone is corrupt");

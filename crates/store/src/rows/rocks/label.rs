@@ -9,7 +9,7 @@
 //!
 //! A [far-reaching](far_reaching_keys) record decides about any number of keys. So a second property has a copy of
 //! exactly those records of the table that put or delete one. Nearly always it says that there are none.
-//! Version 0.1 copied only the clears, and earlier builds nothing. A table without a copy may have held any of them.
+//! Version 0.1 copied only the range tombstones, and earlier builds nothing. A table without a copy may have held any of them.
 //!
 //! RocksDB's C API cannot add a property, which is why `label.cc` exists.
 #![expect(unsafe_code, reason = "it calls label.cc")]
@@ -152,7 +152,7 @@ mod tests {
         for is_old in [true, false] {
             let (dir, mut options) = (tempfile::tempdir().unwrap(), new_options());
             if is_old {
-                copy_records(&mut options, &[crate::rows::rocks::layout::clear_keys()]);
+                copy_records(&mut options, &[crate::rows::rocks::layout::range_tombstone_keys()]);
             } else {
                 copy_far_reaching_records(&mut options);
             }

@@ -41,7 +41,8 @@ use prost::encoding::encode_varint;
 use tidemark_formats::{ClusterVersion, STATE, made_up};
 use tidemark_kv::fork::LandmarkChange;
 use tidemark_kv::{
-    Clear, Content, Membership, Meta, Opening, Progress, Quarantine, Row, Table, ValueId, Write,
+    Content, Membership, Meta, Opening, Progress, Quarantine, RangeTombstone, Row, Table, ValueId,
+    Write,
 };
 use tidemark_log::{Index, Position, Term};
 
@@ -127,6 +128,7 @@ pub(crate) fn put_row_key(table: Table, key: &[u8], out: &mut Vec<u8>) {
 }
 
 /// The reverse of [`row_key`]. It gives `None` for a record that is no row.
+#[inline]
 pub(crate) fn split_row_key(record_key: &[u8]) -> Option<(Table, &[u8])> {
     match record_key {
         [ROW, key @ ..] => Some((Table::Keys, key)),
@@ -142,10 +144,10 @@ pub(crate) fn table_end(table: Table) -> Vec<u8> {
     end
 }
 
-/// The keys of the records that hold [clears](Clear).
-pub(crate) fn clear_keys() -> std::ops::Range<Box<[u8]>> {
-    let key = |name| row_key(Table::Clears, name).into();
-    key(Clear::NAMES.start)..key(Clear::NAMES.end)
+/// The keys of the records that hold [range tombstones](RangeTombstone).
+pub(crate) fn range_tombstone_keys() -> std::ops::Range<Box<[u8]>> {
+    let key = |name| row_key(Table::RangeTombstones, name).into();
+    key(RangeTombstone::NAMES.start)..key(RangeTombstone::NAMES.end)
 }
 
 /// The keys of the records that list missing spans: a cluster's, and the two of a seed.
@@ -158,7 +160,7 @@ pub(crate) fn span_list_keys() -> [Box<[u8]>; 3] {
 pub(crate) fn far_reaching_keys() -> [std::ops::Range<Box<[u8]>>; 6] {
     let only = |key: &[u8]| key.into()..[key, b"\0"].concat().into();
     let [of_cluster, gaps, ended] = span_list_keys().map(|key| only(&key));
-    [only(RENUMBERING_KEY), only(FIRST_LOST_KEY), clear_keys(), of_cluster, gaps, ended]
+    [only(RENUMBERING_KEY), only(FIRST_LOST_KEY), range_tombstone_keys(), of_cluster, gaps, ended]
 }
 
 /// Whether `gap` may hold the record with this `key`.
@@ -171,23 +173,24 @@ pub(crate) fn may_hold_rows_of(table: Table, (first, last): &Gap) -> bool {
     **first < *table_end(table) && *row_key(table, &[]) <= **last
 }
 
-/// Whether `gap` may hold a clear. None has the first of [`clear_keys`].
-pub(crate) fn may_hold_clears((first, last): &Gap) -> bool {
-    let keys = clear_keys();
+/// Whether `gap` may hold a range tombstone. None has the first of [`range_tombstone_keys`].
+pub(crate) fn may_hold_range_tombstones((first, last): &Gap) -> bool {
+    let keys = range_tombstone_keys();
     *first < keys.end && keys.start < *last
 }
 
-/// What is left of `gap` once the clears are known.
-pub(crate) fn parts_around_clears(gap @ (first, last): &Gap) -> Vec<Gap> {
-    if !may_hold_clears(gap) {
+/// What is left of `gap` once the range tombstones are known.
+pub(crate) fn parts_around_range_tombstones(gap @ (first, last): &Gap) -> Vec<Gap> {
+    if !may_hold_range_tombstones(gap) {
         return vec![gap.clone()];
     }
-    let keys = clear_keys();
+    let keys = range_tombstone_keys();
     let parts = [(first.clone(), keys.start), (keys.end, last.clone())];
     parts.into_iter().filter(|(first, last)| first <= last).collect()
 }
 
 /// Decodes the record of a row. Also returns the hash of its blob, or else [`NO_CHECK`].
+#[inline]
 pub(crate) fn decode_row_and_check<'a>(
     record_key: &'a [u8],
     mut bytes: &'a [u8],

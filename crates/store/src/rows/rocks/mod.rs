@@ -22,6 +22,7 @@ pub(crate) mod layout;
 mod link;
 mod long_keys;
 mod manifest;
+pub(crate) mod merge;
 pub(crate) mod options;
 mod records;
 mod repair;

@@ -40,7 +40,6 @@ pub(crate) fn block_cache_bytes(config: &StoreConfig) -> usize {
 pub(crate) fn resident_limits(config: &StoreConfig) -> ResidentLimits {
     let usual_bytes = block_cache_bytes(config);
     ResidentLimits {
-        table_bytes_min: usual_bytes as u64,
         tables_max: config.resident_tables_max,
         bytes_max: usual_bytes.max(config.grown_cache_bytes_max as usize) / 16 * 15,
     }
@@ -118,7 +117,7 @@ pub(crate) fn tune_for_scans(options: &mut Options, path: &Path) {
 }
 
 /// RocksDB fails on a file system without direct I/O. `RealDisk` cannot tell, since it quietly uses the page cache there.
-fn is_read_directly(file: &Path) -> bool {
+pub(super) fn is_read_directly(file: &Path) -> bool {
     let mut options = std::fs::File::options();
     options.read(true);
     #[cfg(target_os = "linux")]

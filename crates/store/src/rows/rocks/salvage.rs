@@ -12,8 +12,8 @@
 //! | The MANIFEST | All keys. Every table is merged, but one may be gone, or left over from a compaction |
 //! | A filter, a table's properties or `CURRENT` | None |
 //!
-//! A gap leaves out the clears if the table's [copy](super::label) of those can be read. That copy has the lists of
-//! missing spans too. Without it, a lost list puts all keys in doubt just as a lost clear does, and counts as one.
+//! A gap leaves out the range tombstones if the table's [copy](super::label) of those can be read. That copy has the lists of
+//! missing spans too. Without it, a lost list puts all keys in doubt just as a lost range tombstone does, and counts as one.
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
@@ -27,7 +27,10 @@ use tidemark_mutant::mutant;
 
 use super::block::Version;
 use super::contents::Contents;
-use super::layout::{Gap, PROGRESS_KEY, clear_keys, may_hold, parts_around_clears, span_list_keys};
+use super::layout::{
+    Gap, PROGRESS_KEY, may_hold, parts_around_range_tombstones, range_tombstone_keys,
+    span_list_keys,
+};
 use super::manifest::{self, ListedTable};
 use super::records::{Record, Records};
 use super::table::{Piece, Table};
@@ -240,12 +243,12 @@ impl<'a> Cursor<'a> {
         }
         let Some(mut copies) = copies.or((contents < Contents::Anything).then(Vec::new)) else {
             if span_list_keys().iter().any(|key| may_hold(&gap, key)) {
-                gaps.insert((clear_keys().start, clear_keys().end));
+                gaps.insert((range_tombstone_keys().start, range_tombstone_keys().end));
             }
             gaps.insert(gap);
             return Ok(Vec::new());
         };
-        gaps.extend(contents.parts_of(&gap).iter().flat_map(parts_around_clears));
+        gaps.extend(contents.parts_of(&gap).iter().flat_map(parts_around_range_tombstones));
         copies.retain(|copy| (&gap.0..=&gap.1).contains(&&copy.key));
         Ok(copies)
     }

@@ -2,7 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use rust_rocksdb::{DB, DBRawIterator, ReadOptions};
+use rust_rocksdb::{DB, ReadOptions};
 use tidemark_kv::{Row, ValueId};
 use tidemark_log::Index;
 
@@ -22,43 +22,22 @@ pub(crate) type KeyRange = Range<Vec<u8>>;
 pub(crate) fn scan(
     db: &DB,
     keys: &KeyRange,
-    visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, StoreError>,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, StoreError>,
 ) -> Result<Vec<u8>, StoreError> {
-    Scan::new(db, keys).go_on(visit)
-}
-
-/// A [`scan`] that can go on where it broke off, with what it has read ahead. It sees no later write.
-pub(crate) struct Scan<'a> {
-    db: &'a DB,
-    end: &'a [u8],
-    records: DBRawIterator<'a>,
-}
-
-impl<'a> Scan<'a> {
-    pub fn new(db: &'a DB, keys: &'a KeyRange) -> Self {
-        let mut options = ReadOptions::default();
-        options.set_iterate_upper_bound(keys.end.clone());
-        options.fill_cache(false);
-        let mut records = db.raw_iterator_opt(options);
-        records.seek(&keys.start);
-        Self { db, end: &keys.end, records }
-    }
-
-    /// The record at which `visit` breaks is the first of the next call.
-    pub fn go_on(
-        &mut self,
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, StoreError>,
-    ) -> Result<Vec<u8>, StoreError> {
-        while let Some((key, value)) = self.records.item() {
-            if visit(key, value)?.is_break() {
-                return Ok(key.to_vec());
-            }
-            self.records.next();
-            tidemark_task::give_way_sometimes();
+    let mut options = ReadOptions::default();
+    options.set_iterate_upper_bound(keys.end.clone());
+    options.fill_cache(false);
+    let mut records = db.raw_iterator_opt(options);
+    records.seek(&keys.start);
+    while let Some((key, value)) = records.item() {
+        if visit(key, value)?.is_break() {
+            return Ok(key.to_vec());
         }
-        // A damaged block ends the iteration just as the last record does.
-        self.records.status().at(self.db.path()).map(|()| self.end.to_vec())
+        records.next();
+        tidemark_task::give_way_sometimes();
     }
+    // A damaged block ends the iteration just as the last record does.
+    records.status().at(db.path()).map(|()| keys.end.clone())
 }
 
 /// The size of all tables.
@@ -96,6 +75,7 @@ pub(crate) fn replaced_blobs(
 }
 
 /// The id, the length and the check of the blob that a decoded row refers to, if it has one.
+#[inline]
 pub(crate) fn blob_of((Row { meta, value, .. }, check): (Row<'_>, u64)) -> Option<Slot> {
     value.is_none().then(|| Slot::with_check(meta.value_id(), 0, meta.value_len as u32, check))
 }

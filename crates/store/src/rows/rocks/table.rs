@@ -1,8 +1,8 @@
 //! Reads what can be read of one of RocksDB's tables, and says where it has had to skip.
 //!
 //! RocksDB stops at a table's first bad block, cannot say which keys that block held, and does not open a
-//! table whose filter is bad. So a rescue parses the format itself, as does a [lookup](super::resident) in a large state. It knows only what
-//! [our options](super::options) produce, and the tests compare it with RocksDB.
+//! table whose filter is bad. So a rescue parses the format itself, as do a [lookup](super::resident) in a large state and a
+//! [merge](super::merge). It knows only what [our options](super::options) produce, and the tests compare it with RocksDB.
 //!
 //! ```text
 //! table  = block* footer                        the blocks of records, filters, indexes and the metaindex
@@ -19,7 +19,8 @@ use std::sync::Arc;
 
 use tidemark_disk::{Disk, File, OpenMode, RealDisk};
 
-use super::block::{Handle, TRAILER_BYTES, Version, handles_in, unpacked, value_in, versions_in};
+use super::block::{self, Handle, KEY_TAIL_BYTES, TRAILER_BYTES, Version};
+use super::block::{handles_in, unpacked, value_in, versions_in};
 use crate::error::{StoreError, twice, unless_bad};
 use crate::files::durable::read_exact;
 use crate::varint::numbers;
@@ -32,7 +33,7 @@ const PROPERTIES_NAME: &[u8] = b"rocksdb.properties";
 pub(super) const LABEL_NAME: &[u8] = b"tidemark.membership";
 /// The name of the copy of the far-reaching records.
 pub(super) const COPY_NAME: &[u8] = b"tidemark.clears";
-/// The name of a property which says that the copy has more than the clears.
+/// The name of a property which says that the copy has more than the range tombstones.
 pub(super) const WIDE_COPY_NAME: &[u8] = b"tidemark.copies";
 
 /// What comes next in a table.
@@ -133,7 +134,7 @@ impl Table {
         Ok(self.property(COPY_NAME)?.as_deref().and_then(versions_in))
     }
 
-    /// Whether that copy is known to cover all of them. That of version 0.1 has only the clears.
+    /// Whether that copy is known to cover all of them. That of version 0.1 has only the range tombstones.
     pub fn has_wide_copy(&mut self) -> Result<bool, StoreError> {
         Ok(self.property(WIDE_COPY_NAME)?.is_some())
     }
@@ -145,6 +146,38 @@ impl Table {
 
     pub fn number(&mut self, property: &[u8]) -> Result<Option<u64>, StoreError> {
         Ok(self.property(property)?.and_then(|bytes| numbers(&mut &bytes[..])).map(|[it]| it))
+    }
+
+    /// How many bytes follow each key in its indexes. They have tails only if the versions of some key lie in two blocks.
+    ///
+    /// It is `None` if the table has any of RocksDB's range deletions, which only RocksDB reads. We write none.
+    pub fn index_tail_bytes(&mut self) -> Result<Option<usize>, StoreError> {
+        let is_plain = self.number(b"rocksdb.num.range-deletions")? == Some(0);
+        let has_no_tails = self.number(b"rocksdb.index.key.is.user.key")?.filter(|_| is_plain);
+        Ok(has_no_tails.map(|it| if it == 0 { KEY_TAIL_BYTES } else { 0 }))
+    }
+
+    /// The blocks that may have the keys from `first` to `last`, in order, if its index can be read.
+    pub fn blocks_between(
+        &mut self,
+        [first, last]: [&[u8]; 2],
+    ) -> Result<Option<Vec<Handle>>, StoreError> {
+        let top = self.meta_block(INDEX_NAME)?;
+        let Some((top, tail_bytes)) = top.zip(self.index_tail_bytes()?) else { return Ok(None) };
+        let between = |index: &[u8]| block::handles_between(index, tail_bytes, [first, last]);
+        let (Some(partitions), mut blocks) = (between(&top), Vec::new()) else { return Ok(None) };
+        for partition in partitions {
+            let Some(handles) = self.block(partition)?.and_then(|it| between(&it)) else {
+                return Ok(None);
+            };
+            blocks.extend(handles);
+        }
+        Ok(Some(blocks))
+    }
+
+    /// What its blocks' checksums are mixed with, once a meta block has been read.
+    pub fn context(&self) -> u32 {
+        self.context
     }
 
     fn partitions(&mut self) -> Result<Option<Vec<Handle>>, StoreError> {
@@ -167,7 +200,7 @@ impl Table {
     /// The contents of a block, if they match their checksum.
     pub fn block(&self, handle: Handle) -> Result<Option<Vec<u8>>, StoreError> {
         let stored = self.read(handle.offset, handle.len + TRAILER_BYTES)?;
-        Ok(stored.and_then(|bytes| unpacked(bytes, handle.offset, self.context)))
+        Ok(stored.and_then(|bytes| unpacked(&bytes, handle.offset, self.context)))
     }
 
     /// The same, with one try, for a block that is asked for by a key. A thread that must not wait fails if it would.
@@ -177,7 +210,7 @@ impl Table {
         let Some(file) = self.file.as_ref().filter(|_| is_within) else { return Ok(None) };
         let mut bytes = vec![0; stored_len as usize];
         match read_exact(&**file, offset, &mut bytes) {
-            Ok(()) => Ok(unpacked(bytes, offset, self.context)),
+            Ok(()) => Ok(unpacked(&bytes, offset, self.context)),
             Err(_) => tidemark_disk::may_wait().map(|()| None),
         }
     }

@@ -62,6 +62,27 @@ fn a_sale_that_is_in_no_snapshot_yet_shows_a_fork_too() {
     }
 }
 
+/// A node that has just started may still be applying its own log when its fetch begins. If the update began from
+/// an earlier snapshot, all rows of both states would be read again to look for a fork.
+#[test]
+fn an_update_begins_from_the_entries_that_were_applied_while_the_values_came() {
+    let cluster = forked(ClusterVersion::THIRD, &[], &[(0, 0, "ada"), (0, 5, "cy")]);
+    let mut ledger = Serial::default();
+    let first =
+        Entry { index: Index(1), term: Term(1), kind: kind::MEMBERSHIP, payload: "{}".into() };
+    ledger.state.apply(std::slice::from_ref(&first)).unwrap();
+    ledger.log.push(first);
+    let late = go_on(&mut ledger, &[(0, 0, "free"), (0, 1, "free"), (0, 0, "ada")]).split_off(2);
+    let once = std::sync::Once::new();
+    let mut wire = cluster.wire(&[1]);
+    wire.before = Box::new(|_, _, _| {
+        once.call_once(|| drop(cluster.nodes[0].store().apply(&late).unwrap()));
+        Ok(())
+    });
+    let staged = cluster.fetch(0, &wire).unwrap();
+    assert_eq!((staged.updated_from, staged.evidence().fork()), (Index(4), None));
+}
+
 #[test]
 fn another_sale_at_the_same_revision_is_a_fork_at_any_version() {
     for version in [ClusterVersion::SECOND, ClusterVersion::THIRD] {

@@ -135,17 +135,29 @@ fn a_value_of_an_old_row_is_fetched_if_its_file_is_known_to_be_gone() {
     update(&cluster);
 }
 
-#[test]
-fn a_return_replaces_a_bad_block_among_the_old_rows() {
+/// Flips a bit of one of the receiver's many tables, at the `place` for that table's size. A return must replace it.
+fn return_over_a_bad_table(place: impl Fn(u64) -> u64) {
     let cluster = with_old_tables(1, 64_000);
     let receiver = &cluster.nodes[0];
     put_keys(&cluster, 0..1, 200);
     cluster.settle(1).unwrap();
     let mut tables = receiver.files("/db-", ".sst");
     tables.sort();
-    try_flip(&tables[tables.len() / 2], 50_000);
+    let table = &tables[tables.len() / 2];
+    try_flip(table, place(fs::metadata(table).unwrap().len()));
     assert!(cluster.install(0, &cluster.wire(&[1])).table_bytes > 0);
     assert!(receiver.scrub());
+}
+
+#[test]
+fn a_return_replaces_a_bad_block_among_the_old_rows() {
+    return_over_a_bad_table(|_| 50_000);
+}
+
+/// Only RocksDB reads the magic number that ends a table.
+#[test]
+fn a_return_replaces_a_table_that_rocksdb_cannot_open() {
+    return_over_a_bad_table(|size| size - 3);
 }
 
 /// Leaves the donor with several versions of these keys in one table. Returns how many levels have merged tables.

@@ -15,6 +15,9 @@ use tidemark_log_raft_rs::Awaited;
 
 use crate::{number, setting};
 
+/// The log renews its lease once a second.
+const RENEWAL_WAIT: Duration = Duration::from_millis(1500);
+
 #[derive(Debug)]
 pub struct Clock(AtomicU64);
 
@@ -26,7 +29,11 @@ impl Clock {
 
     pub fn skip(&self, awaited: Option<Awaited<u64>>) -> io::Result<()> {
         let (Some(Awaited::Lease { left }), Some(path), 0) = (awaited, setting("clock"), number("patient", 0)) else { return Ok(()) };
-        self.0.fetch_add(left.as_secs() + 1, Ordering::SeqCst);
+        // One leap would be a freeze, which stops the log. So it gets the time to renew its lease in between.
+        let seconds = left.as_secs() + 1;
+        self.0.fetch_add(seconds / 2, Ordering::SeqCst);
+        std::thread::sleep(RENEWAL_WAIT);
+        self.0.fetch_add(seconds - seconds / 2, Ordering::SeqCst);
         std::fs::write(path, self.0.load(Ordering::SeqCst).to_string())
     }
 }

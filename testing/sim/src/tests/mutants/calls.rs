@@ -57,6 +57,9 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::BackOffWhileWritesTimeOut => {
             slow_leader::no_back_off_keeps_a_leader_under_which_writes_time_out
         }
+        Mutant::LeadershipGoesRound => {
+            slow_leader::leadership_stops_going_round_among_nodes_that_starve_now_and_then
+        }
         Mutant::NoBackoff => slow_leader::a_change_of_leader_that_did_not_help_is_not_repeated,
         _ => return None,
     })

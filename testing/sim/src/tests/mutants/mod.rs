@@ -49,7 +49,7 @@ fn is_caught(mutant: Mutant) -> bool {
         let seeds = match mutant.area() {
             Area::Archive => return super::archive::random_runs_notice(mutant),
             Area::Leases => return super::leases::random_runs_notice(mutant),
-            Area::Promotions => return super::promotion::rivals::random_runs_notice(mutant),
+            Area::Promotions => return super::promotion::rivals::runs_notice(mutant),
             Area::Rights => return rights::model_notices(mutant),
             Area::Standby => return super::standby::random_runs_notice(mutant),
             Area::Deletes => deletes::SEEDS,

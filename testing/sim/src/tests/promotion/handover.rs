@@ -58,7 +58,12 @@ impl World {
     }
 
     fn ask_to_hand_over(&mut self, machine: usize, successor: &Successor) {
-        self.call(machine, Operation::Change(Change::HandOver(successor.clone())));
+        let serving = self.history.membership().and_then(Membership::cluster_id);
+        self.ask_to_end(serving.expect("there is a cluster"), machine, successor.clone());
+    }
+
+    fn ask_to_end(&mut self, predecessor: u64, machine: usize, successor: Successor) {
+        self.call(machine, Operation::Change(Change::HandOver { predecessor, successor }));
     }
 
     /// The last entry, once a standby could have it.
@@ -218,6 +223,25 @@ pub fn the_old_cluster_stays_closed_through_elections_and_power_cuts() {
             require!(limit == Ok(handover.last), OneHistory, "n{machine} feeds up to {limit:?}");
         }
         Ok(())
+    });
+}
+
+/// A standby that lacks the last entry, and has the winner as its source, passes that order on.
+#[test]
+pub fn the_winner_refuses_the_late_order_of_a_loser() {
+    holds_but_for(Mutant::HandOverForAnyPredecessor, Promise::Liveness, |world| {
+        world.write(0, 3)?;
+        let old = world.node(0).identity().membership.cluster_id().expect("it serves");
+        let (loser, handover) = (world.successor_on(&[6]), world.hand_over_to(&NEW)?);
+        world.take_seats(&handover, &NEW)?;
+        world.await_successor(NEW[0])?;
+        for machine in NEW {
+            world.offer_calls_for_a_while(&NEW)?;
+            world.ask_to_end(old, machine, loser.clone());
+        }
+        world.run_for(A_WHILE)?;
+        require!(world.last_entry().is_none(), Liveness, "the loser has replaced the winner");
+        world.write(NEW[0], 3)
     });
 }
 

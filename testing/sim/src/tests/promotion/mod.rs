@@ -17,6 +17,7 @@ pub fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::IgnorePromotedSuccessor => {
             handover::a_forced_successor_names_its_loss_and_stops_the_region_that_returns
         }
+        Mutant::HandOverForAnyPredecessor => handover::the_winner_refuses_the_late_order_of_a_loser,
         _ => return None,
     })
 }

@@ -16,6 +16,8 @@ use crate::machine::{address_of, name_of};
 const STANDBYS: usize = 5;
 const OLD_CLUSTER: u64 = 1;
 const SEEDS: u64 = 3000;
+/// From this seed on, the standbys' clocks differ. A run that looks earlier can then have the higher ballot.
+const FIRST_SKEWED_SEED: u64 = 1 << 32;
 
 fn at(index: u64) -> Position {
     Position { term: Term(1), index: Index(index) }
@@ -25,6 +27,8 @@ struct Standby {
     candidacy: Candidacy,
     taken: u64,
     applied: u64,
+    /// How far its clock is ahead.
+    skew: u64,
 }
 
 struct Command {
@@ -65,6 +69,7 @@ impl World {
             candidacy: Candidacy::new(DiskId(number as u64 + 1)),
             taken: 1,
             applied: 1,
+            skew: 0,
         };
         let archive = Manifest { number: 1, cluster_id: OLD_CLUSTER, ..Manifest::default() };
         Self {
@@ -152,7 +157,7 @@ impl World {
     }
 
     fn carry_out(&mut self, number: usize, order: Order) -> Result<(), String> {
-        let Standby { candidacy, taken, applied } = &mut self.standbys[number];
+        let Standby { candidacy, taken, applied, .. } = &mut self.standbys[number];
         match order {
             Order::Look => {}
             Order::Pledge(pledge) => candidacy.pledge(pledge, OLD_CLUSTER, Index(*taken))?,
@@ -161,10 +166,10 @@ impl World {
             }
             Order::Begin { ballot, handover } => candidacy.begin(ballot, handover, at(*applied))?,
             Order::HandOver(_) if self.is_stopped || self.membership.successor().is_some() => {}
-            Order::HandOver(successor) => {
+            Order::HandOver(pledge) => {
                 self.committed += 1;
                 self.membership.position = at(self.committed);
-                self.membership.succession.successor = Some(successor);
+                self.membership.succession.successor = Some(pledge.successor);
             }
             Order::Claim(handover) => {
                 let first = handover.first_membership(&self.membership_at(handover.last.index.0));
@@ -180,7 +185,7 @@ impl World {
     }
 
     fn report(&self, number: usize) -> Report {
-        let Standby { candidacy, taken, applied } = &self.standbys[number];
+        let Standby { candidacy, taken, applied, skew } = &self.standbys[number];
         let following = Following {
             cluster_id: OLD_CLUSTER,
             version: ClusterVersion::THIRD,
@@ -201,7 +206,7 @@ impl World {
                 client_address: String::new(),
             },
             ballot: candidacy.ballot(),
-            time_of_day: self.now,
+            time_of_day: self.now + skew,
             found: candidacy
                 .begun()
                 .cloned()
@@ -293,6 +298,19 @@ impl World {
         }
     }
 
+    /// Delivers the orders of one command and ends its round, until that command is about to send a `wanted` order, or has ended.
+    fn run_until(&mut self, command: usize, wanted: fn(&Order) -> bool) {
+        let next = |world: &Self| world.requests.iter().position(|it| it.command == command);
+        while next(self).is_some()
+            && !self.requests.iter().any(|it| it.command == command && wanted(&it.order))
+        {
+            while let Some(request) = next(self) {
+                self.deliver(request, false);
+            }
+            self.end_round(command);
+        }
+    }
+
     /// The old cluster stops, every command is killed, and one more is run without faults.
     fn run_again(&mut self, standbys: &[usize]) -> Result<(), String> {
         self.is_stopped = true;
@@ -328,6 +346,9 @@ fn run(seed: u64, mutant: Option<Mutant>) -> Result<Option<bool>, String> {
         all[..rng.usize(1..=STANDBYS)].to_vec()
     };
     let sets: Vec<_> = (0..=seed % 3).map(|_| draw(&mut world.rng)).collect();
+    if seed >= FIRST_SKEWED_SEED {
+        world.standbys.iter_mut().for_each(|it| it.skew = world.rng.u64(..2) * 3000);
+    }
     for _ in 0..world.rng.u32(..3000) {
         world.step(&sets);
         if world.winners().len() > 1 {
@@ -348,7 +369,46 @@ fn run(seed: u64, mutant: Option<Mutant>) -> Result<Option<bool>, String> {
     Ok(winner)
 }
 
-pub fn random_runs_notice(mutant: Mutant) -> bool {
+/// The first run has the last entry committed, which only standby 0 gets. The second is slow, and the third is forced.
+fn outranks_winner_after_slow_planned_run(mutant: Option<Mutant>) -> bool {
+    let _activation = activate(mutant);
+    let mut world = World::new(0);
+    world.standbys[0].skew = 500;
+    world.start(vec![0, 1, 2]);
+    world.run_until(0, |it| matches!(it, Order::HandOver(_)));
+    while !world.requests.is_empty() {
+        world.deliver(0, false);
+    }
+    world.take_entry(0);
+    world.now += 100;
+    world.start(vec![0, 1, 2]);
+    world.run_until(1, |it| matches!(it, Order::Pledge(_)));
+
+    world.is_stopped = true;
+    world.start(vec![1, 2]);
+    world.run_until(2, |it| matches!(it, Order::Begin { .. }));
+    assert!(world.archive.as_ref().is_some_and(|it| it.claim.is_some()));
+    world.run_until(1, |it| matches!(it, Order::HandOver(_)));
+    for number in 0..3 {
+        world.take_entry(number);
+        world.apply(number);
+    }
+    let is_outranked = world.is_winner_outranked();
+    if !is_outranked {
+        world.run_again(&[1, 2]).expect("the forced promotion can be finished");
+    }
+    is_outranked || world.is_winner_outranked()
+}
+
+#[test]
+fn a_slow_planned_run_lifts_no_hold_of_a_forced_one() {
+    assert!(!outranks_winner_after_slow_planned_run(None));
+}
+
+pub fn runs_notice(mutant: Mutant) -> bool {
+    if mutant == Mutant::LiftHoldsOfForcedRun {
+        return outranks_winner_after_slow_planned_run(Some(mutant));
+    }
     (0..50 * SEEDS).any(|seed| run(seed, Some(mutant)).is_err())
 }
 
@@ -356,6 +416,7 @@ pub fn random_runs_notice(mutant: Mutant) -> bool {
 fn at_most_one_successor_serves_and_the_same_command_can_always_be_run_again() {
     let seeds = std::env::var("PROMOTION_SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
     let winners: Vec<_> = (0..seeds)
+        .chain(FIRST_SKEWED_SEED..FIRST_SKEWED_SEED + seeds)
         .map(|seed| run(seed, None).unwrap_or_else(|why| panic!("seed {seed}: {why}")))
         .collect();
     for winner in [None, Some(false), Some(true)] {

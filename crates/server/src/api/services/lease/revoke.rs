@@ -49,7 +49,7 @@ async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Fail
     };
     let was_closed = match step(false).await {
         Err(Failure::Refused(
-            Refusal::WriteTooLarge | Refusal::Contended | Refusal::TooManyClears,
+            Refusal::WriteTooLarge | Refusal::Contended | Refusal::TooManyRangeTombstones,
         )) => {
             let close = Command::Close(Close { id, if_due_at: None });
             backend.command::<Closed>(who, close).await?.0.was_closed
@@ -63,7 +63,9 @@ async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Fail
             Ok((_, revision)) => return Ok(revision),
             // The leader deletes the keys of a closed lease too, and its steps spoil these.
             Err(Failure::Refused(Refusal::Contended)) => {}
-            Err(Failure::Refused(Refusal::TooManyClears)) => tokio::time::sleep(SWEEP_PAUSE).await,
+            Err(Failure::Refused(Refusal::TooManyRangeTombstones)) => {
+                tokio::time::sleep(SWEEP_PAUSE).await;
+            }
             Err(_) => {
                 let why = "the lease has ended, and its keys are being deleted";
                 return Err(Failure::OutcomeUnknown(why.to_owned()));

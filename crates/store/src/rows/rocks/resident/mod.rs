@@ -1,8 +1,9 @@
-//! Looks a key up in the tables of a large state, without RocksDB.
+//! Looks a key up in the tables, without RocksDB.
 //!
 //! RocksDB finds each piece of a filter or an index through its cache, with a lock, a hash chain and a list. At 2 TB
 //! nearly every step of that misses the processor's caches. A *resident* table has its filter and its index in two arrays
 //! instead, in memory that the block cache lends. Its records are read from the page cache each time.
+//! That is cheaper even while RocksDB's cache could hold them all: see journal/decisions/650-the-longest-wait-at-the-peak.md.
 //!
 //! Whatever is unusual is left to RocksDB: a table that is not resident, a bad block, or a key at the edge of a block.
 //! So only RocksDB reports damage. See journal/decisions/500-resident-tables.md.
@@ -40,8 +41,6 @@ const LAST_LOOKUP_TIME: Duration = Duration::from_millis(20);
 /// When tables are resident.
 #[derive(Clone, Copy)]
 pub(crate) struct ResidentLimits {
-    /// Up to this size, RocksDB's cache holds their records too.
-    pub table_bytes_min: u64,
     /// Each takes a descriptor.
     pub tables_max: usize,
     /// The most that their filters and indexes may take.
@@ -52,7 +51,6 @@ impl ResidentLimits {
     /// These are a little stricter, so that a state near a limit does not go back and forth.
     fn for_a_start(self) -> Self {
         Self {
-            table_bytes_min: self.table_bytes_min + self.table_bytes_min / 4,
             tables_max: self.tables_max - self.tables_max / 16,
             bytes_max: self.bytes_max - self.bytes_max / 64,
         }
@@ -128,16 +126,11 @@ impl Resident {
     }
 
     /// Whether to call [`Self::keep_up`], now that the tables take `table_bytes` and perhaps `have_changed`.
-    pub fn is_upkeep_due(
-        &self,
-        table_bytes: u64,
-        have_changed: bool,
-        limits: ResidentLimits,
-    ) -> bool {
+    pub fn is_upkeep_due(&self, table_bytes: u64, have_changed: bool) -> bool {
         let is_paused = self.paused_until.lock().is_some_and(|it| Instant::now() < it);
         match &*self.listing.read() {
             Some(listing) => have_changed || listing.cache.spare_bytes() < 0 || !is_paused,
-            None => table_bytes > limits.for_a_start().table_bytes_min && !is_paused,
+            None => table_bytes > 0 && !is_paused,
         }
     }
 
@@ -157,10 +150,8 @@ impl Resident {
         drop(flushed_through);
         let Some(listing) = self.listing.read().clone() else { return };
 
-        let table_bytes: u64 = listing.tables().map(|it| it.size).sum();
         let limits = if was_resident { limits } else { limits.for_a_start() };
-        let is_large = table_bytes > limits.table_bytes_min;
-        let is_suited = is_large && listing.tables().count() <= limits.tables_max;
+        let is_suited = listing.tables().count() <= limits.tables_max;
         let needed_bytes = is_suited.then(|| {
             listing.read_each(|it| it.sizes.get().is_none(), |it| _ = it.sizes(), is_wanted);
             listing.tables().filter_map(|it| it.sizes.get()).flatten().sum()
@@ -178,7 +169,7 @@ impl Resident {
             self.publish(None);
         }
         let pause = if lacks_room { UPKEEP_PAUSE } else { RETRY_PAUSE };
-        *self.paused_until.lock() = is_large.then(|| Instant::now() + pause);
+        *self.paused_until.lock() = Some(Instant::now() + pause);
     }
 
     /// Replaces the listing, if there is one, and says whether there was. The tables that are new to it have just been

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use crate::rows::rocks::block::{self, Finding, KEY_TAIL_BYTES, handles_in};
+use crate::rows::rocks::block::{self, Finding, handles_in};
 use crate::rows::rocks::cache::{Cache, Loan};
 use crate::rows::rocks::filters;
 use crate::rows::rocks::table::{INDEX_NAME, Table};
@@ -23,7 +23,6 @@ pub(in crate::rows::rocks) enum Answer {
 pub(super) struct ResidentTable {
     filter: Partitioned,
     index: Partitioned,
-    /// The keys in the indexes have tails only if the versions of some key lie in two blocks.
     tail_bytes: usize,
     table: Table,
     pub loan: Loan,
@@ -81,18 +80,15 @@ impl ResidentTable {
         let loan = cache.lend(sizes[0] + sizes[1]).ok_or(Obstacle::NoRoom)?;
         let read = || {
             let mut table = Table::without_index(path, size).ok()?;
-            let mut number = |name: &[u8]| table.number(name).ok()?;
-            let has_tails = number(b"rocksdb.index.key.is.user.key")? == 0;
-            let is_plain = number(b"rocksdb.num.range-deletions")? == 0;
+            let tail_bytes = table.index_tail_bytes().ok()??;
             table.read_ahead_meta_blocks();
             let filter = Partitioned::read(&mut table, FILTER_NAME, sizes[0])?;
             let index = Partitioned::read(&mut table, INDEX_NAME, sizes[1])?;
             table.forget_meta_blocks();
-            let tail_bytes = if has_tails { KEY_TAIL_BYTES } else { 0 };
             let resident = Self { filter, index, tail_bytes, table, loan };
             // A filter of anything but whole keys would show this.
             let has_its_keys = keys.iter().all(|key| resident.may_have(key) == Some(true));
-            (is_plain && has_its_keys).then_some(resident)
+            has_its_keys.then_some(resident)
         };
         read().ok_or(Obstacle::Unreadable)
     }

@@ -216,7 +216,7 @@ fn every_state_is_the_model_at_some_index_whatever_happens_and_so_are_its_counts
 
 #[test]
 fn every_state_is_the_model_at_some_index_whatever_happens_and_lacks_its_hidden_rows() {
-    run_seeds(crate::tests::clears::hidden_rows_are_neither_shown_nor_counted);
+    run_seeds(crate::tests::range_tombstones::hidden_rows_are_neither_shown_nor_counted);
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! Polls the chores at each tick and after each answer, and gives each the answers to its requests.
+//! Polls the background tasks at each tick and after each answer, and gives each the answers to its requests.
 //!
-//! A chore has few requests under way at a time, so it cannot crowd out the clients.
+//! A background task has few requests under way at a time, so it cannot crowd out the clients.
 
 use std::sync::Arc;
 
@@ -9,9 +9,9 @@ use slab::Slab;
 use tidemark_kv::Request;
 use tidemark_log::{Index, Term};
 
-use crate::call::{Allowance, Answer, ChoreId, Reply};
+use crate::call::{Allowance, Answer, BackgroundTaskId, Reply};
 
-/// What a chore is shown at a tick. To see any row, it makes a read.
+/// What a background task is shown at a tick. To see any row, it makes a read.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Moment {
     /// Ticks since this boot.
@@ -22,7 +22,7 @@ pub struct Moment {
     pub leading: Option<Leading>,
 }
 
-/// What only a leader's chores are shown.
+/// What only a leader's background tasks are shown.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Leading {
     /// The term that it leads.
@@ -32,11 +32,11 @@ pub struct Leading {
     /// The last entry of this term that grants a lease, or zero.
     pub last_grant: Index,
     /// The last entry of this term that hides rows, or zero.
-    pub last_clear: Index,
+    pub last_range_tombstone: Index,
 }
 
 /// Background work of the leader.
-pub trait Chore: Send {
+pub trait BackgroundTask: Send {
     /// Called at each tick on every node that is not stopping, so that a new leader need not begin afresh.
     fn observe(&mut self, moment: Moment);
 
@@ -45,7 +45,7 @@ pub trait Chore: Send {
         1
     }
 
-    /// Called after each tick and each answer, while this node leads and the chore may make a request.
+    /// Called after each tick and each answer, while this node leads and the background task may make a request.
     fn poll(&mut self) -> Option<Request>;
 
     /// Whether the request that it has just made may use the threads for [costly](Allowance::costly) calls.
@@ -66,36 +66,38 @@ pub(crate) fn body<M: Message + Default>(answer: &Answer) -> Option<M> {
 }
 
 struct Slot {
-    chore: Box<dyn Chore>,
+    background_task: Box<dyn BackgroundTask>,
     open: usize,
 }
 
 #[derive(Default)]
-pub(crate) struct Chores {
+pub(crate) struct BackgroundTasks {
     slots: Vec<Slot>,
-    /// Each request that is under way, with the number of its chore's slot.
+    /// Each request that is under way, with the number of its background task's slot.
     requests: Slab<(usize, Arc<Request>)>,
 }
 
-impl Chores {
-    pub fn add(&mut self, chore: Box<dyn Chore>) {
-        self.slots.push(Slot { chore, open: 0 });
+impl BackgroundTasks {
+    pub fn add(&mut self, background_task: Box<dyn BackgroundTask>) {
+        self.slots.push(Slot { background_task, open: 0 });
     }
 
     pub fn tick(&mut self, moment: Moment) {
-        self.slots.iter_mut().for_each(|slot| slot.chore.observe(moment));
+        self.slots.iter_mut().for_each(|slot| slot.background_task.observe(moment));
     }
 
     /// Returns the requests that the leader should route. Each must be answered.
-    pub fn poll(&mut self) -> Vec<(ChoreId, Arc<Request>, Allowance)> {
+    pub fn poll(&mut self) -> Vec<(BackgroundTaskId, Arc<Request>, Allowance)> {
         let mut requests = Vec::new();
-        for (number, Slot { chore, open }) in self.slots.iter_mut().enumerate() {
-            while *open < chore.requests_max()
-                && let Some(request) = chore.poll().map(Arc::new)
+        for (number, Slot { background_task, open }) in self.slots.iter_mut().enumerate() {
+            while *open < background_task.requests_max()
+                && let Some(request) = background_task.poll().map(Arc::new)
             {
                 *open += 1;
-                let allowance =
-                    Allowance { costly: chore.is_costly(&request), ..Allowance::default() };
+                let allowance = Allowance {
+                    costly: background_task.is_costly(&request),
+                    ..Allowance::default()
+                };
                 requests.push((
                     self.requests.insert((number, Arc::clone(&request))),
                     request,
@@ -106,10 +108,10 @@ impl Chores {
         requests
     }
 
-    pub fn handle_answer(&mut self, id: ChoreId, answer: Answer) {
+    pub fn handle_answer(&mut self, id: BackgroundTaskId, answer: Answer) {
         let (number, request) = self.requests.remove(id);
         self.slots[number].open -= 1;
-        self.slots[number].chore.handle_answer(&request, answer);
+        self.slots[number].background_task.handle_answer(&request, answer);
     }
 }
 
@@ -121,7 +123,7 @@ mod tests {
 
     struct Eager;
 
-    impl Chore for Eager {
+    impl BackgroundTask for Eager {
         fn observe(&mut self, _: Moment) {}
 
         fn poll(&mut self) -> Option<Request> {
@@ -132,11 +134,11 @@ mod tests {
     }
 
     #[test]
-    fn a_chore_has_one_request_at_a_time() {
-        let mut chores = Chores::default();
-        chores.add(Box::new(Eager));
-        assert_eq!([chores.poll().len(), chores.poll().len()], [1, 0]);
-        chores.handle_answer(0, Err(Failure::Overloaded));
-        assert_eq!(chores.poll().len(), 1);
+    fn a_background_task_has_one_request_at_a_time() {
+        let mut background_tasks = BackgroundTasks::default();
+        background_tasks.add(Box::new(Eager));
+        assert_eq!([background_tasks.poll().len(), background_tasks.poll().len()], [1, 0]);
+        background_tasks.handle_answer(0, Err(Failure::Overloaded));
+        assert_eq!(background_tasks.poll().len(), 1);
     }
 }

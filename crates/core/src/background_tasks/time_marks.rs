@@ -3,10 +3,10 @@
 use tidemark_kv::{Command, MarkTime, Request};
 use tidemark_log::Index;
 
-use super::schedule::{Chore, Moment};
+use super::schedule::{BackgroundTask, Moment};
 use crate::call::Answer;
 
-/// The chore of a cluster that has an archive.
+/// The background task of a cluster that has an archive.
 pub struct TimeMarks {
     interval_ticks: u64,
     /// The host's time of day, in milliseconds since 1970.
@@ -33,7 +33,7 @@ impl TimeMarks {
     }
 }
 
-impl Chore for TimeMarks {
+impl BackgroundTask for TimeMarks {
     fn observe(&mut self, moment: Moment) {
         self.moment = moment;
     }
@@ -68,15 +68,18 @@ mod tests {
     /// A client writes at each of the first ten ticks, and its write is ordered before that tick's mark.
     #[test]
     fn the_last_write_is_marked_and_then_the_marks_end() {
-        let (mut chore, mut committed, mut marks) = (TimeMarks::new(4, || 7), Index(1), Vec::new());
+        let (mut background_task, mut committed, mut marks) =
+            (TimeMarks::new(4, || 7), Index(1), Vec::new());
         for now in 0..100 {
-            chore.observe(Moment { now, committed, leading: None });
+            background_task.observe(Moment { now, committed, leading: None });
             committed = committed + u64::from(now < 9);
-            if let Some(ref request @ Request::Command(Command::MarkTime(mark))) = chore.poll() {
+            if let Some(ref request @ Request::Command(Command::MarkTime(mark))) =
+                background_task.poll()
+            {
                 committed = committed + 1;
                 marks.push((now, mark.through));
                 let reply = EncodedResponse { revision: revision(committed), body: Vec::new() };
-                chore.handle_answer(request, Ok(Reply::from(reply)));
+                background_task.handle_answer(request, Ok(Reply::from(reply)));
             }
         }
         assert_eq!(marks, [(0, 1), (4, 6), (8, 11), (12, 13)]);

@@ -1,10 +1,10 @@
 //! A delete of many keys first *hides* them all with one small entry. Later entries *sweep* their rows away.
 //!
-//! That entry writes a *clear*, which is a row of [`Table::Clears`] with the span of the delete. While the clear exists:
+//! That entry writes a *range tombstone*, which is a row of [`Table::RangeTombstones`] with the span of the delete. While the range tombstone exists:
 //!
 //! > a row in its span that an earlier entry has put counts as absent.
 //!
-//! The end of a large lease writes a clear too. That one hides only the rows which have the lease.
+//! The end of a large lease writes a range tombstone too. That one hides only the rows which have the lease.
 //!
 //! A hidden row is still a row to everything that stores or copies the state, and keeps its value and its attachment. The
 //! effect that at last replaces it, in a sweep or a put, says when it was hidden. So its undo record is
@@ -21,14 +21,14 @@ use tidemark_mutant::mutant;
 use crate::rows::span::Span;
 use crate::rows::table::Table;
 
-/// The key of each clear's row begins with this.
+/// The key of each range tombstone's row begins with this.
 pub(crate) const NAME_PREFIX: &[u8] = b"clear/";
-/// No clear begins while so many are open. Every lookup of a row goes through them.
+/// No range tombstone begins while so many are open. Every lookup of a row goes through them.
 const OPEN_MAX: usize = 256;
 
 /// One large delete. This is also the value of its row.
 #[derive(Clone, PartialEq, Eq, Message)]
-pub struct Clear {
+pub struct RangeTombstone {
     /// The start of its span.
     #[prost(bytes = "bytes", tag = "1")]
     pub(crate) key: Bytes,
@@ -49,14 +49,14 @@ pub struct Clear {
     pub(crate) lease: Option<i64>,
 }
 
-impl Clear {
+impl RangeTombstone {
     /// The keys of all their rows.
     pub const NAMES: std::ops::Range<&[u8]> = NAME_PREFIX..b"clear0";
 
-    /// The clear that begins if a row of `table` is set to `value`, if one does.
+    /// The range tombstone that begins if a row of `table` is set to `value`, if one does.
     pub fn begun_by(table: Table, value: &[u8]) -> Option<Self> {
-        let clear = (table == Table::Clears).then(|| Self::decode(value))?;
-        clear.ok().filter(|it| it.hidden_at == 0)
+        let range_tombstone = (table == Table::RangeTombstones).then(|| Self::decode(value))?;
+        range_tombstone.ok().filter(|it| it.hidden_at == 0)
     }
 
     /// The span in which it has deleted every key, unless it is that of a lease.
@@ -81,7 +81,7 @@ impl Clear {
         Span::new(&self.key, &self.range_end)
     }
 
-    /// The index of the delete's entry, if this is one of a state's [`Clears`].
+    /// The index of the delete's entry, if this is one of a state's [`RangeTombstones`].
     pub fn hidden_at(&self) -> u64 {
         self.hidden_at
     }
@@ -96,7 +96,7 @@ impl Clear {
         Span::new((&self.key).max(&self.swept_to), &self.range_end)
     }
 
-    /// A clear hides only rows that are older than itself.
+    /// A range tombstone hides only rows that are older than itself.
     ///
     /// A voyage is deleted at entry 10, and one of its slots is sold again at 11. That booking would vanish.
     fn hides(&self, key: &[u8], put_at: Index, lease: i64) -> bool {
@@ -106,16 +106,16 @@ impl Clear {
     }
 }
 
-/// The open clears of a state, by the keys of their rows. A state keeps these in memory, so that looking at them costs a
+/// The open range tombstones of a state, by the keys of their rows. A state keeps these in memory, so that looking at them costs a
 /// read nothing. Clones share them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Clears(Option<Arc<BTreeMap<Bytes, Clear>>>);
+pub struct RangeTombstones(Option<Arc<BTreeMap<Bytes, RangeTombstone>>>);
 
-impl Clears {
+impl RangeTombstones {
     /// Those of a state in which nothing is hidden.
     pub const NONE: &Self = &Self(None);
 
-    /// Follows the entry at `index`, which sets or removes a row of [`Table::Clears`]. Fails if that is malformed.
+    /// Follows the entry at `index`, which sets or removes a row of [`Table::RangeTombstones`]. Fails if that is malformed.
     #[must_use]
     pub fn write(&mut self, index: Index, name: &[u8], value: Option<&[u8]>) -> Option<()> {
         if !name.starts_with(NAME_PREFIX) {
@@ -123,9 +123,13 @@ impl Clears {
         }
         let open = Arc::make_mut(self.0.get_or_insert_default());
         if let Some(value) = value {
-            let clear = Clear::decode(value).ok()?;
-            let hidden_at = if clear.hidden_at == 0 { index.0 } else { clear.hidden_at };
-            open.insert(Bytes::copy_from_slice(name), Clear { hidden_at, ..clear });
+            let range_tombstone = RangeTombstone::decode(value).ok()?;
+            let hidden_at =
+                if range_tombstone.hidden_at == 0 { index.0 } else { range_tombstone.hidden_at };
+            open.insert(
+                Bytes::copy_from_slice(name),
+                RangeTombstone { hidden_at, ..range_tombstone },
+            );
         } else {
             open.remove(name);
         }
@@ -143,26 +147,30 @@ impl Clears {
         self.iter().count() >= OPEN_MAX
     }
 
-    /// Each clear, after the key of its row.
-    pub fn iter(&self) -> impl Iterator<Item = (&Bytes, &Clear)> {
+    /// Each range tombstone, after the key of its row.
+    pub fn iter(&self) -> impl Iterator<Item = (&Bytes, &RangeTombstone)> {
         self.0.iter().flat_map(|open| open.iter())
     }
 
     /// The first delete that has hidden the row which the entry `put_at` gave to `key`, if any has.
     pub(crate) fn hidden_at(&self, key: &[u8], put_at: Index, lease: i64) -> Option<Index> {
-        let hiding = self.0.as_ref()?.values().filter(|clear| clear.hides(key, put_at, lease));
-        hiding.map(|clear| Index(clear.hidden_at)).min()
+        let hiding = self
+            .0
+            .as_ref()?
+            .values()
+            .filter(|range_tombstone| range_tombstone.hides(key, put_at, lease));
+        hiding.map(|range_tombstone| Index(range_tombstone.hidden_at)).min()
     }
 
     /// Those that are `wanted`.
-    pub(crate) fn only(&self, wanted: impl Fn(&Clear) -> bool) -> Self {
-        let kept = self.iter().filter(|(_, clear)| wanted(clear));
+    pub(crate) fn only(&self, wanted: impl Fn(&RangeTombstone) -> bool) -> Self {
+        let kept = self.iter().filter(|(_, range_tombstone)| wanted(range_tombstone));
         let kept: BTreeMap<_, _> = kept.map(|(name, it)| (name.clone(), it.clone())).collect();
         Self((!kept.is_empty()).then(|| kept.into()))
     }
 
     /// Those that may hide a row in `span`.
     pub(crate) fn within(&self, span: Span<'_>) -> Self {
-        self.only(|clear| clear.unswept().overlap(span).is_some())
+        self.only(|range_tombstone| range_tombstone.unswept().overlap(span).is_some())
     }
 }

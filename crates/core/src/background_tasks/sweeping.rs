@@ -1,6 +1,6 @@
-//! The chore that [sweeps](tidemark_kv::sweep) the rows which large deletes have hidden.
+//! The background task that [sweeps](tidemark_kv::sweep) the rows which large deletes have hidden.
 //!
-//! It keeps nothing that a new leader would need. While no clear is open it makes no request until one begins.
+//! It keeps nothing that a new leader would need. While no range tombstone is open it makes no request until one begins.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,15 +11,15 @@ use tidemark_kv::{Command, Refusal, Request};
 use tidemark_log::{Index, Term};
 use tidemark_mutant::mutant;
 
-use super::schedule::{Chore, Moment, body};
+use super::schedule::{BackgroundTask, Moment, body};
 use crate::call::{Answer, Reply};
 use crate::failure::Failure;
 
 /// A batch holds up the writes behind it for as long as the sequencer takes for its keys.
 const BATCH_KEYS_MAX: usize = 128;
 const BATCH_BYTES_MAX: usize = 32 << 10;
-/// So many batches are under way for each open clear, up to a bound. A sweep that slow commits have set back so speeds up.
-const BATCHES_PER_CLEAR: usize = 4;
+/// So many batches are under way for each open range tombstone, up to a bound. A sweep that slow commits have set back so speeds up.
+const BATCHES_PER_RANGE_TOMBSTONE: usize = 4;
 const BATCHES_OPEN_MAX: usize = 16;
 /// This is over twice the peak rate of new keys, and leaves room for the clients' writes.
 const KEYS_PER_SECOND_MAX: f64 = 100_000.0;
@@ -28,7 +28,7 @@ const KEYS_PER_SECOND_MAX: f64 = 100_000.0;
 const KEY_UNIT_BYTES: usize = 256;
 const ROUND_KEYS_MAX: u32 = 4096;
 
-/// The chore that removes hidden rows.
+/// The background task that removes hidden rows.
 pub struct Sweeping {
     keys_per_tick: usize,
     round_keys_max: u32,
@@ -37,16 +37,16 @@ pub struct Sweeping {
     term: Option<Term>,
     /// How many requests have not been answered.
     open: usize,
-    /// How many clears the last round has found open.
-    clears: usize,
-    /// A revision of this term at which no clear was open, if the last round found none.
+    /// How many range tombstones the last round has found open.
+    range_tombstones: usize,
+    /// A revision of this term at which no range tombstone was open, if the last round found none.
     none_at: Option<Index>,
     wants_round: bool,
     /// The keys that this round has yet to send.
     waiting: VecDeque<Bytes>,
     /// What it ends with, unless something has failed.
     note: Option<NoteSwept>,
-    /// Whether a search has needed more than an ordinary read may, since there were last no clears.
+    /// Whether a search has needed more than an ordinary read may, since there were last no range tombstones.
     is_finding_costly: bool,
     /// Whether a batch has, which only the long keys of an earlier release can.
     is_sweeping_costly: bool,
@@ -66,7 +66,7 @@ impl Sweeping {
             keys_left_in_tick: 0,
             term: None,
             open: 0,
-            clears: 0,
+            range_tombstones: 0,
             none_at: None,
             wants_round: false,
             waiting: VecDeque::new(),
@@ -108,14 +108,14 @@ impl Sweeping {
         self.none_at = revision.filter(|_| !self.wants_round);
         self.is_finding_costly &= self.wants_round;
         self.is_sweeping_costly &= self.wants_round;
-        self.clears = hidden.clears as usize;
+        self.range_tombstones = hidden.range_tombstones as usize;
         self.waiting = hidden.keys.into();
         self.note = hidden.note;
     }
 
     /// A round in which a request has failed is not noted. The next tick begins it again.
     ///
-    /// The leader's queue is full, and refuses a batch. If the clear ended all the same, those bookings would be back.
+    /// The leader's queue is full, and refuses a batch. If the range tombstone ended all the same, those bookings would be back.
     fn give_up_round(&mut self) {
         self.waiting.clear();
         self.wants_round = false;
@@ -124,7 +124,7 @@ impl Sweeping {
     }
 }
 
-impl Chore for Sweeping {
+impl BackgroundTask for Sweeping {
     /// A term's work begins only once all requests of earlier terms have been answered.
     fn observe(&mut self, moment: Moment) {
         if self.term != moment.leading.map(|it| it.term) {
@@ -134,12 +134,13 @@ impl Chore for Sweeping {
         }
         if let Some(leading) = moment.leading.filter(|_| self.term.is_some()) {
             self.keys_left_in_tick = self.keys_per_tick;
-            self.wants_round |= self.none_at.is_none_or(|index| index < leading.last_clear);
+            self.wants_round |=
+                self.none_at.is_none_or(|index| index < leading.last_range_tombstone);
         }
     }
 
     fn requests_max(&self) -> usize {
-        (BATCHES_PER_CLEAR * self.clears).clamp(1, BATCHES_OPEN_MAX)
+        (BATCHES_PER_RANGE_TOMBSTONE * self.range_tombstones).clamp(1, BATCHES_OPEN_MAX)
     }
 
     fn poll(&mut self) -> Option<Request> {

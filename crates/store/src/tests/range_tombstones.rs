@@ -64,7 +64,7 @@ pub(super) fn hidden_rows_are_neither_shown_nor_counted(seed: u64) {
         }
         store.apply(&twins.hiding.log[store.progress().position.index.0 as usize..]).unwrap();
         let (view, applied) = (store.view(), store.progress().position.index);
-        assert_eq!(view.clears(), twins.hiding.state.clears());
+        assert_eq!(view.range_tombstones(), twins.hiding.state.range_tombstones());
         for _ in 0..5 {
             check(&twins, &view, applied, &mut rng);
             check(&twins, &view, Index(rng.u64(1..=applied.0)), &mut rng);
@@ -226,7 +226,7 @@ fn a_clear_that_is_partly_swept_survives_a_transfer_a_restore_a_mend_and_a_rescu
 
 const DELETED_AT: Index = Index(301);
 
-/// A stopped state in which 300 keys are hidden. The other rows keep the clear's block apart from those of the keys.
+/// A stopped state in which 300 keys are hidden. The other rows keep the range tombstone's block apart from those of the keys.
 /// It takes a snapshot before the delete if `is_apart`.
 fn state_with_hidden_keys(is_apart: bool) -> tempfile::TempDir {
     let mut twins = Twins::default();
@@ -254,7 +254,7 @@ fn no_bad_block_brings_back_hidden_keys_or_leaves_a_clear_that_hides_later_write
     let mut has_gap_beyond_keys = false;
     super::leases::rescue_each_block(state.path(), |readable, view| {
         assert_eq!(super::contents(view).unwrap().len(), 0);
-        assert!(view.clears().is_empty() || view.applied().index >= DELETED_AT);
+        assert!(view.range_tombstones().is_empty() || view.applied().index >= DELETED_AT);
         let has_gap = readable.first_lost().unwrap().is_some();
         has_gap_beyond_keys |= has_gap && readable.missing_spans().is_empty();
     });

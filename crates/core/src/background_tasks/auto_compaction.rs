@@ -6,13 +6,13 @@ use tidemark_etcd::pb::CompactionRequest;
 use tidemark_kv::{Command, Request, revision};
 use tidemark_log::Index;
 
-use super::schedule::{Chore, Moment};
+use super::schedule::{BackgroundTask, Moment};
 use crate::call::Answer;
 
 /// How often the revision is noted within one retention time, and so how often history is compacted.
 const NOTES_PER_RETENTION: u64 = 10;
 
-/// The chore behind `--auto-compaction-retention`.
+/// The background task behind `--auto-compaction-retention`.
 pub struct AutoCompaction {
     retention_ticks: u64,
     /// What was committed at some ticks within the retention time, oldest first.
@@ -21,7 +21,7 @@ pub struct AutoCompaction {
     due: Option<Index>,
     /// The revision in the request that is under way.
     asked: Index,
-    /// The revision of this chore's last compaction, and the later entries that the chore has made itself.
+    /// The revision of this background task's last compaction, and the later entries that the background task has made itself.
     compacted: Index,
     own_entries: Vec<Index>,
 }
@@ -46,7 +46,7 @@ impl AutoCompaction {
     }
 }
 
-impl Chore for AutoCompaction {
+impl BackgroundTask for AutoCompaction {
     fn observe(&mut self, moment: Moment) {
         while let Some(old) =
             self.notes.pop_front_if(|it| moment.now - it.now >= self.retention_ticks)
@@ -85,23 +85,25 @@ mod tests {
     /// A client writes at each of the first 300 ticks, and the retention is 100 ticks. Returns the tick
     /// and the revision of each compaction, and the revision at each tick.
     fn run(fails_until: u64) -> (Vec<(u64, u64)>, Vec<u64>) {
-        let (mut chore, mut committed) = (AutoCompaction::new(100), Index(0));
+        let (mut background_task, mut committed) = (AutoCompaction::new(100), Index(0));
         let (mut compactions, mut revisions) = (Vec::new(), Vec::new());
         for now in 0..2000 {
             committed = committed + u64::from(now < 300);
             revisions.push(committed.0);
-            chore.observe(Moment { now, committed, leading: None });
-            let Some(ref asked @ Request::Command(Command::Compact(request))) = chore.poll() else {
+            background_task.observe(Moment { now, committed, leading: None });
+            let Some(ref asked @ Request::Command(Command::Compact(request))) =
+                background_task.poll()
+            else {
                 continue;
             };
             if now < fails_until {
-                chore.handle_answer(asked, Err(Failure::Overloaded));
+                background_task.handle_answer(asked, Err(Failure::Overloaded));
                 continue;
             }
             committed = committed + 1;
             compactions.push((now, request.revision.cast_unsigned()));
             let reply = EncodedResponse { revision: revision(committed), body: Vec::new() };
-            chore.handle_answer(asked, Ok(Reply::from(reply)));
+            background_task.handle_answer(asked, Ok(Reply::from(reply)));
         }
         (compactions, revisions)
     }

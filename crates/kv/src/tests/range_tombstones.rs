@@ -88,7 +88,7 @@ fn keys_of(state: &MemoryState, table: Table) -> Vec<Vec<u8>> {
 /// Sweeps all that is hidden. No row or attachment may then be left over, and each value was freed once at most.
 fn check_after_sweep(twins: &mut Twins) {
     while twins.sweep(100) {}
-    for table in [Table::Keys, Table::Attachments, Table::Clears] {
+    for table in [Table::Keys, Table::Attachments, Table::RangeTombstones] {
         assert_eq!(keys_of(&twins.hiding.state, table), keys_of(&twins.listing.state, table));
     }
     let [hiding, listing] = [&twins.hiding, &twins.listing].map(|model| {
@@ -113,10 +113,10 @@ fn every_interleaving_of_clears_and_sweeps_gives_the_answers_of_plain_deletes() 
                     match open.swap_remove(requests.rng.usize(..open.len())) {
                         (ticket, request, Some::<Draft>(draft)) => {
                             let (is_late, before) =
-                                (revision(draft.at) < now, leader.sequencer.last_clear());
+                                (revision(draft.at) < now, leader.sequencer.last_range_tombstone());
                             leader.adopt(ticket, &request, draft);
                             *seen
-                                .entry((is_late, leader.sequencer.last_clear() > before))
+                                .entry((is_late, leader.sequencer.last_range_tombstone() > before))
                                 .or_default() += 1;
                         }
                         (ticket, request, None) => {
@@ -177,7 +177,7 @@ fn no_number_of_other_writes_makes_a_large_delete_or_compare_contended() {
         }
         assert!(overwritten.is_none_or(|key| leader.write(&put(key, "again"))));
         assert!(leader.adopt(ticket, &request, draft));
-        assert_eq!(leader.twins.hiding.state.clears().is_empty(), overwritten.is_some());
+        assert_eq!(leader.twins.hiding.state.range_tombstones().is_empty(), overwritten.is_some());
         check_after_sweep(&mut leader.twins);
     }
 }
@@ -189,7 +189,7 @@ fn a_large_delete_is_refused_while_too_many_are_unswept() {
     for number in 0..=256 {
         twins.run(&put(format!("a{number}"), "")).unwrap();
         if number == 256 {
-            assert_eq!(twins.hiding.run_hiding(&all), Err(Refusal::TooManyClears));
+            assert_eq!(twins.hiding.run_hiding(&all), Err(Refusal::TooManyRangeTombstones));
             twins.sweep(1000);
         }
         twins.run(&all).unwrap();

@@ -1,4 +1,4 @@
-//! Lets small messages that can [wait a moment](PeerMessage::patience) *ride* with the next message to their peer.
+//! Lets small messages that can [wait a moment](PeerMessage::patience) piggyback on the next message to their peer.
 //!
 //! A write to a socket costs both ends about 10 µs, whatever its size, and a busy node writes to each peer
 //! thousands of times a second anyway. See journal/decisions/145-read-checks-ride.md.
@@ -9,12 +9,12 @@ use tidemark_core::PeerMessage;
 
 /// A message waits only on a link that has carried one without patience within this time.
 const TRAFFIC_GAP_MAX: Duration = Duration::from_millis(2);
-/// Riders take the bulk connection only if they would be behind at most so many bytes there.
+/// They take the bulk connection only if they would be behind at most so many bytes there.
 const BULK_BYTES_MAX: usize = 64 << 10;
 
 /// The messages that wait for one peer.
 #[derive(Default)]
-pub(super) struct Riders {
+pub(super) struct Piggybacked {
     messages: Vec<PeerMessage>,
     /// When the first of them must leave.
     due: Option<Instant>,
@@ -22,7 +22,7 @@ pub(super) struct Riders {
     busy_until: Option<Instant>,
 }
 
-impl Riders {
+impl Piggybacked {
     /// Keeps a message that can wait, and returns any other.
     pub fn offer(&mut self, message: PeerMessage, now: Instant) -> Option<PeerMessage> {
         let Some(patience) = message.patience() else {
@@ -43,7 +43,7 @@ impl Riders {
 
     /// Takes them all, to leave with the messages of this `round`. Says for each whether it takes the bulk
     /// connection, whose queue holds `queued_bytes`.
-    pub fn board(
+    pub fn take(
         &mut self,
         round: &[PeerMessage],
         queued_bytes: usize,
@@ -61,27 +61,27 @@ impl Riders {
 mod tests {
     use super::*;
 
-    const RIDER: PeerMessage = PeerMessage::ReadIndexResponse { id: 1, read_index: None };
+    const PATIENT: PeerMessage = PeerMessage::ReadIndexResponse { id: 1, read_index: None };
     const BULK: PeerMessage = PeerMessage::Cancel { id: 2 };
     const CONTROL: PeerMessage = PeerMessage::NotLeader { id: 3 };
 
     #[test]
     fn a_message_waits_only_on_a_busy_link_and_no_longer_for_those_that_follow() {
-        let (mut riders, now) = (Riders::default(), Instant::now());
-        assert!(riders.offer(RIDER, now).is_none());
-        assert_eq!((riders.due(), riders.board(&[], 0).count()), (Some(now), 1));
-        assert!(riders.offer(BULK, now).is_some() && riders.due().is_none());
-        riders.offer(RIDER, now);
-        riders.offer(RIDER, now + Duration::from_micros(10));
-        assert_eq!(riders.due(), RIDER.patience().map(|it| now + it));
+        let (mut piggybacked, now) = (Piggybacked::default(), Instant::now());
+        assert!(piggybacked.offer(PATIENT, now).is_none());
+        assert_eq!((piggybacked.due(), piggybacked.take(&[], 0).count()), (Some(now), 1));
+        assert!(piggybacked.offer(BULK, now).is_some() && piggybacked.due().is_none());
+        piggybacked.offer(PATIENT, now);
+        piggybacked.offer(PATIENT, now + Duration::from_micros(10));
+        assert_eq!(piggybacked.due(), PATIENT.patience().map(|it| now + it));
     }
 
     #[test]
-    fn riders_take_a_connection_that_is_written_anyway_unless_it_has_a_backlog() {
+    fn piggybacked_take_a_connection_that_is_written_anyway_unless_it_has_a_backlog() {
         let is_bulk = |round: &[PeerMessage], queued_bytes| {
-            let mut riders = Riders::default();
-            riders.offer(RIDER, Instant::now());
-            riders.board(round, queued_bytes).next().unwrap().0
+            let mut piggybacked = Piggybacked::default();
+            piggybacked.offer(PATIENT, Instant::now());
+            piggybacked.take(round, queued_bytes).next().unwrap().0
         };
         assert!(is_bulk(&[BULK], 0));
         assert!(
