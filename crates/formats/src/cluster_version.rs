@@ -20,11 +20,13 @@ impl ClusterVersion {
     /// The latest.
     pub const NEWEST: Self = Self(Self::RELEASED.0 + cfg!(feature = "next-version") as u32);
     /// The latest that is not [made up](crate::made_up).
-    pub(crate) const RELEASED: Self = Self::THIRD;
+    pub(crate) const RELEASED: Self = Self::FOURTH;
     /// The first that version 0.1 of the program lacks.
     pub const SECOND: Self = Self(11);
     /// The one that version 0.2 of the program adds.
     pub const THIRD: Self = Self(12);
+    /// The first that version 0.2 of the program lacks.
+    pub const FOURTH: Self = Self(13);
 
     /// How many real versions this build has.
     pub(crate) const COUNT: usize = (Self::RELEASED.0 + 1 - Self::OLDEST.0) as usize;

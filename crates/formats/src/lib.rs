@@ -18,24 +18,29 @@ pub use self::cluster_version::ClusterVersion;
 // Each has the oldest version that is read, and the one that is written at each cluster version.
 
 /// The messages between members, including those of a state transfer.
-pub const PEER: Format = Format::new("peer protocol", 10, [10, 10, 10]);
+pub const PEER: Format = Format::new("peer protocol", 10, [10, 10, 10, 10]);
 /// The kinds of log entry, and the encoding of each kind's payload.
-pub const ENTRY: Format = Format::new("entry", 2, [5, 5, 6]);
+pub const ENTRY: Format = Format::new("entry", 2, [5, 5, 6, 6]);
 /// The record that a node keeps beside its term and vote.
-pub const IDENTITY: Format = Format::new("identity", 1, [3, 3, 3]);
+pub const IDENTITY: Format = Format::new("identity", 1, [3, 3, 3, 3]);
 /// The state directory, whose files are also what a state transfer and a backup carry. It rises with every
 /// cluster version, because that is what keeps an old program from a state that has a later membership.
-pub const STATE: Format = Format::new("state", 2, [5, 6, 7]);
+pub const STATE: Format = Format::new("state", 2, [5, 6, 7, 8]);
 /// The list of files that heads a backup or a state transfer.
-pub const BACKUP: Format = Format::new("backup", 1, [2, 2, 2]);
+pub const BACKUP: Format = Format::new("backup", 1, [2, 2, 2, 2]);
 /// An archive's manifests, pages and runs. None is written before the third cluster version.
-pub const ARCHIVE: Format = Format::new("archive", 1, [1, 1, 1]);
+pub const ARCHIVE: Format = Format::new("archive", 1, [1, 1, 1, 1]);
 
 /// The cluster's version itself, which is checked and announced like that of a format.
 const CLUSTER: Format = Format::new(
     "cluster",
     ClusterVersion::OLDEST.0,
-    [ClusterVersion::OLDEST.0, ClusterVersion::SECOND.0, ClusterVersion::THIRD.0],
+    [
+        ClusterVersion::OLDEST.0,
+        ClusterVersion::SECOND.0,
+        ClusterVersion::THIRD.0,
+        ClusterVersion::FOURTH.0,
+    ],
 );
 
 /// A format, with the versions of it that this build can read.

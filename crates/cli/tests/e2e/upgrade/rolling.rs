@@ -1,7 +1,8 @@
-//! A cluster rolls between two programs of consecutive cluster versions.
+//! A cluster rolls between two programs of different cluster versions.
 //!
 //! They are the last release, in `PREVIOUS_BINARY`, and this program. Without that variable they are this program, and the
-//! one in `NEXT_BINARY`, which has a made-up next version of every format.
+//! one in `NEXT_BINARY`, which has a made-up next version of every format. `PREVIOUS_VERSION` gives the cluster version
+//! of a release before the last.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -42,7 +43,8 @@ impl Program {
     fn version(self) -> u32 {
         match self {
             _ if self.is_this_build() => ClusterVersion::NEWEST.0,
-            Old => ClusterVersion::NEWEST.0 - 1,
+            Old => std::env::var("PREVIOUS_VERSION")
+                .map_or(ClusterVersion::NEWEST.0 - 1, |it| it.parse().unwrap()),
             New => ClusterVersion::NEWEST.0 + 1,
         }
     }
