@@ -326,8 +326,8 @@ impl Drop for Group {
     fn drop(&mut self) {
         if self.user(|user, _| user.is_open) == Some(true) {
             // A copy of the disk may run this group while the log goes on with the others. If this is refused, the group
-            // is gone or the log has stopped.
-            _ = self.change(Change::Close(self.shared.disk.uptime()));
+            // is gone, or one of the two logs has stopped and the lease is no longer renewed.
+            _ = self.change(Change::Close(self.shared.stream.ran_at()));
         }
         let user = self.shared.state.lock().users.remove(&self.id);
         // Its callback may own anything, so it is dropped outside the lock.
@@ -370,16 +370,29 @@ impl GroupHandle {
         self.look(Terms::clone)
     }
 
+    /// As [`read`](Self::read), but it stops before damage, and fails with [`Error::Damaged`] only if that has hit the first
+    /// entry. So ask again from where it ends.
+    pub fn entries(&self, from: Index, mut through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
+        loop {
+            match self.read(from, through, bytes_max) {
+                Err(Error::Damaged { from: bad, .. }) if bad > from.max(self.base().index + 1) => {
+                    through = bad - 1;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// The part of that range that the group has: its first entry, and then about as many as fit into `bytes_max`, but no
-    /// more. It stops before damage, and fails with [`Error::Damaged`] if that has hit the first.
-    pub fn entries(&self, from: Index, through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
+    /// more. It fails if any of those cannot be read.
+    pub fn read(&self, from: Index, through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
         if let Some(entries) = self.in_memory(from, through, bytes_max) {
             return Ok(entries);
         }
         self.shared.old_entries(self.id, (from, through), bytes_max)
     }
 
-    /// As [`entries`](Self::entries), if that needs no file.
+    /// As [`read`](Self::read), if that needs no file.
     pub fn in_memory(&self, from: Index, through: Index, bytes_max: usize) -> Option<Vec<Entry>> {
         self.shared.entries(self.id, (from, through), bytes_max, Source::Memory).ok().flatten()
     }

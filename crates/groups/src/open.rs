@@ -183,6 +183,8 @@ impl Found {
         let votes_log = votes
             .accept(votes_meta(session, has_headers), listen(&listener, votes_progress.clone()))?;
 
+        stream_log.tie_lease_to(&votes_log);
+
         let reader = stream_log.reader().bulk();
         let Replay { mut states, has_gap, bytes, orphans, .. } = Replay::of(&stream_log.reader())?;
         let mut stream = Stream::new(stream_log.handle(), session, config.cache_bytes, progress);

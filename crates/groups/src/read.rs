@@ -52,7 +52,9 @@ impl Shared {
         read(from, through, bytes_max)
     }
 
-    /// The part of that range that the group has, or `None` if `source` lacks its first entry.
+    /// The part of that range that the group has, as far as `bytes_max` allows, or `None` if `source` lacks some of it.
+    ///
+    /// It never ends at an entry that cannot be read. A host would take that for the end of the range, and skip the rest.
     pub fn entries(
         &self,
         id: GroupId,
@@ -63,7 +65,8 @@ impl Shared {
         loop {
             let state = self.state.lock();
             let Some(group) = state.groups.get(&id) else { return Ok(Some(Vec::new())) };
-            let range = from..through.min(group.terms.last().index) + 1;
+            let end = through.min(group.terms.last().index) + 1;
+            let range = from..end;
             let (extents, terms) =
                 (about(group.places.within(range), bytes_max), group.terms.clone());
             let is_cached =
@@ -100,17 +103,16 @@ impl Shared {
             };
             match error {
                 Some(Error::PrefixTruncated { .. }) => {}
-                Some(Error::Damaged { path, offset, cause, .. }) if entries.is_empty() => {
-                    return Err(Error::Damaged {
-                        from: first,
-                        through: first,
-                        path,
-                        offset,
-                        cause,
-                    });
+                Some(Error::Damaged { path, offset, cause, .. }) => {
+                    let bad = first + entries.len() as u64;
+                    return Err(Error::Damaged { from: bad, through: bad, path, offset, cause });
                 }
-                Some(error) if entries.is_empty() => return Err(error),
-                _ => return Ok(Some(entries)),
+                Some(error) => return Err(error),
+                None => {
+                    let is_whole = first + entries.len() as u64 == end;
+                    assert!(is_whole || bytes_max < usize::MAX, "only its limit ends a read early");
+                    return Ok(Some(entries));
+                }
             }
         }
     }

@@ -67,20 +67,36 @@ impl Handle {
         self.shared.engine.advice.lock().commit = commit;
     }
 
-    /// Makes [`Found::stopped_for`](crate::Found::stopped_for) count from now, as the log itself does every second.
+    /// Makes [`Found::stopped_for`](crate::Found::stopped_for) count from [`ran_at`](Self::ran_at), as the log itself does
+    /// every second.
     pub fn note_running(&self) {
         // A failure only makes that time longer, and the log's own next attempt reports it.
-        _ = self.shared.engine.note_running();
+        if self.shared.progress.check_open().is_ok() {
+            _ = self.shared.engine.note_running();
+        }
+    }
+
+    /// The [uptime](crate::Disk::uptime) until which the log is known to have worked. That is now, unless it is waiting for
+    /// its disk, or has failed, or its lease has lapsed.
+    pub fn ran_at(&self) -> Duration {
+        let engine = &self.shared.engine;
+        engine.renew_lease().unwrap_or_else(|_| engine.lease.lock().ran_at)
+    }
+
+    /// Has this log count as standing still while `other` waits for its disk, and once that has failed. It is for a host that
+    /// needs both logs. They must have the same clock.
+    pub fn tie_lease_to(&self, other: &Self) {
+        self.shared.engine.lease.lock().depend_on(other.shared.engine.disk_wait.clone());
     }
 
     /// From now on, the log stops with [`LeaseLapsed`](crate::Error::LeaseLapsed) if it finds that it has stood still for
-    /// longer than `length`. It then reports nothing more, and the next open counts the pause as part of its stop.
+    /// longer than `length`: its process was paused, or operations waited and none became durable. A full disk does not count.
+    /// It then reports nothing more, and the next open counts the pause as part of its stop.
     ///
     /// `length` must be well above a second, and a shorter lease stays. To carry a lease over a restart, see [`Found::keep_lease`](crate::Found::keep_lease).
     pub fn hold_lease(&self, length: Duration) {
         self.note_running();
-        let mut lease = self.shared.engine.lease.lock();
-        lease.length = Some(lease.length.map_or(length, |held| held.min(length)));
+        self.shared.engine.hold_lease(length);
     }
 
     /// Fails once the lease has lapsed, even if the log's threads have yet to notice. Ask before anything leaves the node.

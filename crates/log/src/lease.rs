@@ -1,36 +1,94 @@
-//! Notices that the process has been paused, for a host whose safety depends on that.
+//! Notices that the process or its disk has stood still, for a host whose safety depends on that.
 //!
-//! B is frozen, and a copy of its disk waits out B's lease and acknowledges entry 10. If B woke and went on, it would help
-//! to elect a leader without that entry. So a lease that has lapsed is never renewed, and the log stops.
+//! B is frozen, or its disk hangs. A copy of its disk waits out B's lease and acknowledges entry 10. If B woke and went on,
+//! it would help to elect a leader without that entry. So a lease is renewed only up to the moment since which the log has
+//! waited for its disk. One that has lapsed is never renewed, and the log stops.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Error, Result};
+use crate::mutex::Mutex;
+use crate::{Error, Result, Ticket};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(crate) struct Lease {
-    /// The uptime at which the process was last known to run.
+    /// The uptime at which the process and its disk were last known to run.
     pub ran_at: Duration,
     /// The longest pause that the host allows, if it holds a lease.
     pub length: Option<Duration>,
+    /// A shorter length, and the uptime from which it holds. A wait that began before that is judged by the earlier one.
+    shorter: Option<(Duration, Duration)>,
+    /// The logs that hold up its renewal while they wait.
+    waits: Vec<Arc<Mutex<DiskWait>>>,
 }
 
 impl Lease {
     pub fn since(ran_at: Duration) -> Self {
-        Self { ran_at, length: None }
+        Self { ran_at, length: None, shorter: None, waits: Vec::new() }
+    }
+
+    pub fn depend_on(&mut self, wait: Arc<Mutex<DiskWait>>) {
+        self.waits.push(wait);
+    }
+
+    pub fn hold(&mut self, length: Duration, now: Duration) {
+        match (self.length, self.shorter) {
+            (None, _) => self.length = Some(length),
+            (Some(held), None) | (_, Some((held, _))) if held <= length => {}
+            _ => self.shorter = Some((length, now)),
+        }
     }
 
     pub fn check(&self, now: Duration) -> Result<()> {
-        let paused = now.saturating_sub(self.ran_at);
-        match self.length {
-            Some(lease) if paused > lease => Err(Error::LeaseLapsed { paused, lease }),
-            _ => Ok(()),
+        for (lease, from) in self.length.map(|it| (it, self.ran_at)).into_iter().chain(self.shorter)
+        {
+            let paused = now.saturating_sub(self.ran_at.max(from));
+            if paused > lease {
+                return Err(Error::LeaseLapsed { paused, lease });
+            }
         }
+        Ok(())
     }
 
     pub fn renew(&mut self, now: Duration) -> Result<()> {
         self.check(now)?;
-        self.ran_at = now;
+        let waits = self.waits.iter().filter_map(|wait| wait.lock().since);
+        self.ran_at = waits.fold(now, Duration::min);
         Ok(())
+    }
+}
+
+/// Since when a log has waited for its disk without an answer. A log that has stopped waits for ever.
+#[derive(Debug, Default)]
+pub(crate) struct DiskWait {
+    since: Option<Duration>,
+    submitted: Ticket,
+    durable: Ticket,
+    has_stopped: bool,
+}
+
+impl DiskWait {
+    pub fn note_submitted(&mut self, ticket: Ticket, now: impl FnOnce() -> Duration) {
+        self.submitted = self.submitted.max(ticket);
+        if self.submitted > self.durable {
+            self.since.get_or_insert_with(now);
+        }
+    }
+
+    pub fn note_durable(&mut self, ticket: Ticket, now: Duration) {
+        self.durable = ticket;
+        self.note_answer(now);
+    }
+
+    /// A disk that refuses a write for lack of space has answered too.
+    pub fn note_answer(&mut self, now: Duration) {
+        if !self.has_stopped {
+            self.since = (self.submitted > self.durable).then_some(now);
+        }
+    }
+
+    pub fn note_stopped(&mut self, now: Duration) {
+        self.has_stopped = true;
+        self.since.get_or_insert(now);
     }
 }

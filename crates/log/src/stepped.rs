@@ -108,6 +108,17 @@ impl SteppedLog {
         self.engine.attempt(|| self.engine.note_running());
     }
 
+    /// See [`Handle::hold_lease`](crate::Handle::hold_lease).
+    pub fn hold_lease(&self, length: std::time::Duration) {
+        self.note_running();
+        self.engine.hold_lease(length);
+    }
+
+    /// See [`Handle::check_lease`](crate::Handle::check_lease).
+    pub fn check_lease(&self) -> Result<()> {
+        self.engine.check_lease()
+    }
+
     /// See [`Handle::set_commit`](crate::Handle::set_commit).
     pub fn set_commit(&self, commit: Position) {
         self.engine.advice.lock().commit = commit;

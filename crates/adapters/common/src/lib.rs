@@ -11,6 +11,8 @@ mod log;
 mod own_view;
 mod place;
 mod start;
+#[cfg(test)]
+mod suite;
 mod view;
 
 pub use awaited::Awaited;

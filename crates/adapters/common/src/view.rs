@@ -57,10 +57,12 @@ impl View {
     }
 
     /// The part of that range that the log has: its first entry, and then about as many as fit.
+    ///
+    /// It fails if any of those cannot be read. openraft takes what it gets for the whole range, and would skip the rest.
     pub fn entries(&self, from: Index, through: Index, bytes_max: usize) -> Result<Vec<Entry>> {
         match &self.0 {
             Kind::Own(view) => view.entries(from, through, bytes_max),
-            Kind::Shared(group) => group.entries(from, through, bytes_max),
+            Kind::Shared(group) => group.read(from, through, bytes_max),
         }
     }
 }

@@ -98,6 +98,8 @@ mod gated {
             lock(dir: &Path) -> io::Result<Box<dyn Lock>>;
             nonce() -> u64;
             boot_id() -> u64;
+            uptime() -> Duration;
+            is_in_memory(path: &Path) -> bool;
         }
     }
 }
@@ -106,8 +108,16 @@ pub fn open_gated(
     dir: &'static str,
     config: tidemark_log_groups::Config,
 ) -> (Groups, Arc<Mutex<()>>) {
+    open_gated_on(&machine(1), dir, config)
+}
+
+pub fn open_gated_on(
+    disk: &FaultDisk,
+    dir: &'static str,
+    config: tidemark_log_groups::Config,
+) -> (Groups, Arc<Mutex<()>>) {
     let gate = Arc::new(Mutex::new(()));
-    let disk = Arc::new(Gated(machine(1), dir, gate.clone()));
+    let disk = Arc::new(Gated(disk.clone(), dir, gate.clone()));
     (Groups::examine(disk, config).unwrap().open().unwrap(), gate)
 }
 

@@ -3,10 +3,11 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
+use tidemark_disk::Fault;
 use tidemark_log::FaultDisk;
 use tidemark_log_groups::{Error, Group, Groups, Index, Verdict};
 
-use crate::promises::{append, open_gated};
+use crate::promises::{append, open_gated, open_gated_on};
 use crate::rig::{self, STREAM, VOTES, entry, group, machine, open, vote};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -14,6 +15,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 /// Lets time pass while the log runs.
 fn run_until(disk: &FaultDisk, log: &Groups, minutes: u32) {
     let clock = group(log, 0);
+    log.flush().wait().unwrap();
     for second in tidemark_log::Disk::uptime(disk).as_secs()..=u64::from(minutes) * 60 {
         disk.set_uptime(Duration::from_secs(second));
         clock.hold_lease(MINUTE);
@@ -24,6 +26,56 @@ fn assert_was_stopped_for(log: &Groups, id: u64, time: Duration) {
     let found = log.examine_group(id).unwrap();
     assert_eq!(found.stopped_for, Some(time));
     assert_eq!(matches!(found.keep_lease(MINUTE), Err(Error::LeaseLapsed { .. })), time > MINUTE);
+}
+
+/// While either log hangs, a copy of the volume can sit out and take the group's place.
+#[test]
+fn lease_lapses_while_either_log_hangs() {
+    for dir in [STREAM, VOTES] {
+        let disk = machine(1);
+        let (log, gate) = open_gated_on(&disk, dir, rig::config());
+        let (voter, other) = (group(&log, 1), group(&log, 2));
+        log.flush().wait().unwrap();
+        other.hold_lease(MINUTE);
+
+        let closed = gate.lock().unwrap();
+        voter.save(vote(1, 3)).unwrap();
+        let is_held: Vec<_> = (0..=61).map(|second| renews(&disk, &other, second)).collect();
+        drop(closed);
+        assert_eq!(is_held.iter().position(|is_held| !is_held), Some(61), "{dir}");
+        assert!(!renews(&disk, &other, 62), "{dir}");
+        drop((voter, other, log));
+        assert_was_stopped_for(&open(&disk), 1, Duration::from_secs(62));
+    }
+}
+
+fn renews(disk: &FaultDisk, group: &Group, second: u64) -> bool {
+    disk.set_uptime(Duration::from_secs(second));
+    group.hold_lease(MINUTE);
+    group.check_lease().is_ok()
+}
+
+/// The group's close cannot be recorded, and the process stays up.
+#[test]
+fn group_counts_as_stopped_since_the_vote_log_failed() {
+    let disk = machine(1);
+    let (log, gate) = open_gated_on(&disk, VOTES, rig::config());
+    let (voter, other) = (group(&log, 1), group(&log, 2));
+    log.flush().wait().unwrap();
+
+    let closed = gate.lock().unwrap();
+    let voted = voter.save(vote(1, 3)).unwrap();
+    other.durable(append(&other, 1, 10)).wait().unwrap();
+    disk.set_failing(Fault::Sync, true);
+    drop(closed);
+    voter.durable(voted).wait().unwrap_err();
+    disk.set_failing(Fault::Sync, false);
+    drop(voter);
+    for second in 0..=120 {
+        renews(&disk, &other, second);
+    }
+    drop((other, log));
+    assert_was_stopped_for(&open(&disk), 1, 2 * MINUTE);
 }
 
 /// The volume is cloned, and the clone runs group 1 while this machine runs the others.

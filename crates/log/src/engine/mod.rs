@@ -19,6 +19,7 @@ mod writer;
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use tidemark_disk::Disk;
 
@@ -27,7 +28,7 @@ pub(crate) use syncer::Syncer;
 pub(crate) use writer::Writer;
 
 use crate::catalog::Catalog;
-use crate::lease::Lease;
+use crate::lease::{DiskWait, Lease};
 use crate::mark_copy::MarkCopy;
 use crate::mutex::Mutex;
 use crate::op::Ballot;
@@ -53,6 +54,7 @@ pub(crate) struct Engine {
     pub turn: Mutex<Turn>,
     pub advice: Mutex<syncer::Advice>,
     pub lease: Mutex<Lease>,
+    pub disk_wait: Arc<Mutex<DiskWait>>,
     failure: OnceLock<Error>,
     pub shortage: shortage::ShortagePolicy,
     pub reader: Reader,
@@ -64,12 +66,14 @@ impl Engine {
         config: Config,
         (catalog, ballot): (Catalog, Ballot),
         allocator: SegmentAllocator,
-        (runtime, lease): (RuntimeFile, Lease),
+        (runtime, mut lease): (RuntimeFile, Lease),
         mark_copy: Option<MarkCopy>,
         listener: Listener,
     ) -> Self {
         let queue = queue::Queue::new(catalog.terms.clone(), ballot);
         let catalog = Arc::new(Mutex::new(catalog));
+        let disk_wait = Arc::<Mutex<DiskWait>>::default();
+        lease.depend_on(disk_wait.clone());
         Self {
             reader: Reader::new(
                 disk.clone(),
@@ -92,6 +96,7 @@ impl Engine {
             turn: Mutex::default(),
             advice: Mutex::default(),
             lease: Mutex::new(lease),
+            disk_wait,
             failure: OnceLock::new(),
             shortage: shortage::ShortagePolicy::default(),
         }
@@ -99,7 +104,9 @@ impl Engine {
 
     pub fn submit(&self, op: Op) -> Result<Ticket> {
         self.check_running()?;
-        self.queue.lock().push(op, &self.config)
+        let ticket = self.queue.lock().push(op, &self.config)?;
+        self.disk_wait.lock().note_submitted(ticket, || self.disk.uptime());
+        Ok(ticket)
     }
 
     pub fn has_queued(&self) -> bool {
@@ -123,11 +130,22 @@ impl Engine {
         std::mem::take(&mut self.catalog.lock().allocator_has_work)
     }
 
-    /// Records in the runtime directory that this process is running now.
+    /// Renews the lease, and records that in the runtime directory.
     pub fn note_running(&self) -> Result<()> {
-        let (mut runtime, now) = (self.runtime.lock(), self.disk.uptime());
-        self.lease.lock().renew(now)?;
-        runtime.set_ran_at(now)
+        let mut runtime = self.runtime.lock();
+        runtime.set_ran_at(self.renew_lease()?)
+    }
+
+    /// Returns the uptime until which this process and its disk are known to have run.
+    pub fn renew_lease(&self) -> Result<Duration> {
+        let mut lease = self.lease.lock();
+        lease.renew(self.disk.uptime())?;
+        Ok(lease.ran_at)
+    }
+
+    /// Has the log hold a lease of at most this length.
+    pub fn hold_lease(&self, length: Duration) {
+        self.lease.lock().hold(length, self.disk.uptime());
     }
 
     pub fn check_lease(&self) -> Result<()> {
@@ -149,6 +167,7 @@ impl Engine {
     }
 
     pub fn fail(&self, error: Error) {
+        self.disk_wait.lock().note_stopped(self.disk.uptime());
         let mut listener = self.listener.lock();
         if self.failure.set(error.clone()).is_ok() {
             listener(Notice::Failed(error));
@@ -176,6 +195,12 @@ impl Engine {
     pub fn notify(&self, notice: Notice) {
         if let Err(lapse) = self.check_lease() {
             return self.fail(lapse);
+        }
+        if let Notice::Durable { ticket } = notice {
+            self.disk_wait.lock().note_durable(ticket, self.disk.uptime());
+            if let Err(lapse) = self.renew_lease() {
+                return self.fail(lapse);
+            }
         }
         let mut listener = self.listener.lock();
         if self.failure.get().is_none() {

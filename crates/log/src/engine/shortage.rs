@@ -81,6 +81,7 @@ impl Engine {
                 Err(error) if error.is_shortage() => error,
                 outcome => return outcome,
             };
+            self.disk_wait.lock().note_answer(self.disk.uptime());
             let is_full = matches!(error, Error::Full { .. });
             self.stats.lock().refused_writes += u64::from(is_full);
             if is_full && self.make_room(truncations)? {

@@ -79,7 +79,7 @@ pub struct Found {
     /// vouches for the log. It includes any time for which the machine was suspended.
     ///
     /// It is never too short. An open log records the time every second, so it is up to a second too
-    /// long, or more if an fsync hung. Accepting the log starts it afresh.
+    /// long. The time for which that process had waited for its disk, or had failed, counts too. Accepting the log starts it afresh.
     pub stopped_for: Option<Duration>,
     /// Identifies the present boot of this machine. It is 0 if that is unknown.
     pub boot_id: u64,
@@ -311,7 +311,8 @@ impl Found {
 
     /// As [`keep_lease`](Self::keep_lease), but the lease counts from now.
     pub fn begin_lease(&mut self, length: Duration) {
-        self.plan.lease = Lease { ran_at: self.plan.disk.uptime(), length: Some(length) };
+        self.plan.lease = Lease::since(self.plan.disk.uptime());
+        self.keep_lease(length);
     }
 
     /// Identifies the log and its copies, wherever they lie. A fresh log has no id yet.

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_disk::Restore;
-use tidemark_log::{Config, Error, Log, Meta, Mode, Op, RealDisk, Step, Unvouched, Verdict};
+use tidemark_log::{
+    Config, Disk, Error, Log, Meta, Mode, Notice, Op, RealDisk, Step, SteppedLog, Unvouched,
+    Verdict,
+};
 
 use crate::rig::{Rig, entries, fill};
 
@@ -140,4 +143,40 @@ fn a_pause_during_an_open_does_not_renew_the_lease() {
     rig.disk.set_uptime(2 * MINUTE);
     assert!(matches!(found.open(Meta::default()), Err(Error::LeaseLapsed { .. })));
     assert_eq!(stopped_for(&rig), Some(2 * MINUTE));
+}
+
+#[test]
+fn the_time_for_which_the_disk_has_hung_counts_as_part_of_the_stop() {
+    let rig = Rig::new();
+    let mut log = rig.open();
+    log.submit(Op::Append(entries(1..=1))).unwrap();
+    log.step(Step::Write);
+    rig.disk.set_uptime(2 * MINUTE);
+    log.note_running();
+    drop(log);
+    assert_eq!(stopped_for(&rig), Some(2 * MINUTE));
+}
+
+#[test]
+fn a_busy_or_idle_log_keeps_its_lease_and_one_whose_disk_hangs_does_not() {
+    let rig = Rig::new();
+    let mut log = rig.open();
+    log.hold_lease(2 * MINUTE);
+    let pass_a_minute = |log: &SteppedLog| {
+        rig.disk.set_uptime(rig.disk.uptime() + MINUTE);
+        log.note_running();
+        log.check_lease().is_ok()
+    };
+    assert!((0..5).all(|_| pass_a_minute(&log)));
+    // Something waits at every moment, but never for long.
+    log.submit(Op::Append(entries(1..=1))).unwrap();
+    for index in 2..=6 {
+        assert!(pass_a_minute(&log));
+        log.step(Step::Write);
+        log.submit(Op::Append(entries(index..=index))).unwrap();
+        log.step(Step::Sync);
+        log.step(Step::Mark);
+    }
+    assert_eq!([(); 3].map(|()| pass_a_minute(&log)), [true, true, false]);
+    assert!(!log.run_until_idle().iter().any(|it| matches!(it, Notice::Durable { .. })));
 }
