@@ -61,7 +61,7 @@ pub(super) struct Outgoing {
 impl Outgoing {
     pub(super) fn new(frames: Bytes, mut charge: Charge, permit: Option<BatchPermit>) -> Self {
         charge.await_client(true);
-        Self { frames, charge, _permit: permit }
+        Self { frames, charge: charge.into_frame(), _permit: permit }
     }
 }
 

@@ -8,6 +8,7 @@ pub(in crate::api) mod authority;
 mod lag;
 pub(in crate::api) mod protocol_detection;
 pub(in crate::api) mod socket;
+pub(in crate::api) mod tables;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -21,7 +22,6 @@ use tokio::sync::watch;
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
-use super::budget::{Account, Charge, Pool};
 use super::call::Outgoing;
 use super::call::pings::Pings;
 use super::dispatch::{self, Dispatcher, Receiving};
@@ -29,13 +29,10 @@ use super::gateway::{self, Gateway, Http2Requests};
 use super::services::locks;
 use crate::api::connection::lag::Lag;
 use crate::api::connection::socket::Socket;
+use crate::api::connection::tables::StreamTables;
 use crate::api::dispatch::interruptions::{EVICTED, Interruptions, sleep};
 use crate::net::tls::Stream;
 
-/// What a stream takes in h2's tables.
-const STREAM_BYTES: usize = 1536;
-/// No connection is closed for opening so many streams.
-const FEW_STREAMS: usize = 5;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection that was sent away stays open for the sake of replies that are still on their way.
 const LINGER_TIME_MAX: Duration = Duration::from_secs(5);
@@ -191,52 +188,13 @@ impl Turns {
     }
 }
 
-/// h2's tables, which keep the size that they had when the most streams were open.
-struct StreamTables {
-    charge: Charge,
-    /// What their own pool had no room for. It takes from that of the calls, so its client must use it or leave.
-    excess: Charge,
-    streams: usize,
-}
-
-impl StreamTables {
-    fn new(account: &Arc<Account>) -> Self {
-        Self { charge: account.empty(Pool::Tables), excess: account.empty(Pool::Calls), streams: 0 }
-    }
-
-    /// Charges for the tables' growth, and returns whether the connection may stay open. They have
-    /// grown already, even for calls that were refused, so only closing it bounds them.
-    fn note_open(&mut self, streams: usize) -> bool {
-        self.excess.await_client(streams <= self.streams / 4);
-        let bytes = streams.saturating_sub(self.streams) * STREAM_BYTES;
-        self.streams = self.streams.max(streams);
-        if self.charge.grow(bytes).is_ok() {
-            return true;
-        }
-        self.excess.correct_to(self.excess.bytes() + bytes);
-        streams <= FEW_STREAMS || !self.excess.is_far_overdrawn()
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
     use crate::api::connection::authority::{END_HEADERS, HEADERS, PREFACE, SETTINGS, frame};
-
-    #[test]
-    fn the_tables_of_a_past_burst_take_nothing_from_later_calls() {
-        let account = crate::api::budget::Budget::new(2 << 30).open_account();
-        let fitting = || {
-            let calls = std::iter::from_fn(|| account.charge(Pool::Calls, 3 << 10).ok());
-            calls.collect::<Vec<_>>().len()
-        };
-        let (before, mut tables) = (fitting(), StreamTables::new(&account));
-        assert!(tables.note_open(account.streams_max()) && tables.note_open(0));
-        assert_eq!(fitting(), before);
-    }
 
     #[tokio::test]
     async fn messages_of_refused_calls_never_end_the_connection() {
@@ -258,5 +216,53 @@ mod tests {
         late.extend(call(REFUSED + 2));
         let _sending = tokio::spawn(async move { client.write_all(&late).await.map(|()| client) });
         server.accept().await.expect("it was closed").expect("it was sent away");
+    }
+
+    /// h2 ignores a frame of a stream that it remembers, and answers any other with a reset.
+    #[tokio::test]
+    async fn streams_that_the_node_has_ended_first_are_soon_forgotten() {
+        const RST_STREAM: u8 = 3;
+        const PING: u8 = 6;
+        const STREAM_CLOSED: u32 = 5;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        client.write_all(&[PREFACE, &frame(SETTINGS, 0, 0, &[])].concat()).await.unwrap();
+        let socket = Socket::new(Stream::Left(listener.accept().await.unwrap().0));
+        let mut server = handshake(socket, 1000, &Handle::current()).await.unwrap().unwrap();
+        tokio::spawn(async move {
+            while let Some(Ok((_, mut respond))) = server.accept().await {
+                respond.send_reset(h2::Reason::NO_ERROR);
+            }
+        });
+        // Returns the reasons of the resets that come before the answer to a ping.
+        let mut exchange = async |frames: Vec<u8>| {
+            let mut resets = Vec::new();
+            for sent in [frames, Vec::new()] {
+                client.write_all(&[sent, frame(PING, 0, 0, &[0; 8])].concat()).await.unwrap();
+                loop {
+                    let head = client.read_u32().await.unwrap();
+                    let mut rest = vec![0; 5 + (head >> 8) as usize];
+                    client.read_exact(&mut rest).await.unwrap();
+                    match head as u8 {
+                        RST_STREAM => {
+                            resets.push(u32::from_be_bytes(rest[5..].try_into().unwrap()))
+                        }
+                        PING => break,
+                        _ => {}
+                    }
+                }
+            }
+            resets
+        };
+        let streams = || (1..200).step_by(2);
+        let call = |stream| frame(HEADERS, END_HEADERS, stream, &[0x83, 0x86, 0x84]);
+        let mut ended = exchange(streams().flat_map(call).collect()).await.len();
+        while ended < 100 {
+            ended += exchange(Vec::new()).await.len();
+        }
+        let late = streams().flat_map(|stream| frame(0, 0, stream, &[0; 5]));
+        let resets = exchange(late.collect()).await;
+        let forgotten = resets.iter().filter(|it| **it == STREAM_CLOSED).count();
+        assert!(forgotten >= 100 - tables::REMEMBERED_STREAMS, "{resets:?}");
     }
 }

@@ -16,6 +16,7 @@ use http::request::Parts;
 
 use super::budget::Account;
 use super::call::{Call, Outgoing};
+use super::connection::tables::REMEMBERED_STREAMS;
 use super::service::Service;
 use crate::api::call::requester::Credentials;
 use crate::api::dispatch::route::Method;
@@ -95,6 +96,7 @@ pub(super) fn http2_settings(streams_max: usize) -> Builder {
         .max_concurrent_streams(streams_max as u32)
         // After a pause we find many calls that timed out. That is no attack.
         .max_pending_accept_reset_streams(streams_max)
+        .max_concurrent_reset_streams(REMEMBERED_STREAMS)
         // The message of a refused call may still be on its way. h2 counts each such message against one
         // of these limits, for the connection's whole life. We need neither: each turn takes all frames
         // out of h2, and a call is charged to its account until its work ends, even if it was reset.

@@ -24,6 +24,9 @@ pub(in crate::api) struct Account {
     /// A connection has one place in each pool's line, however many of its streams wait.
     lines: PerPool<Line>,
     calls: AtomicUsize,
+    /// How many frames are queued for it, and the most that ever were.
+    frames: AtomicUsize,
+    frames_peak: AtomicUsize,
     /// What its client has taken in this period.
     sent_bytes: AtomicUsize,
     pub(super) evicted: SetOnce<()>,
@@ -54,6 +57,8 @@ impl Account {
             holdings: Default::default(),
             lines: Default::default(),
             calls: 0.into(),
+            frames: 0.into(),
+            frames_peak: 0.into(),
             sent_bytes: 0.into(),
             evicted: SetOnce::new(),
         }
@@ -68,6 +73,7 @@ impl Account {
             shared_bytes: 0,
             awaits_since: None,
             is_call: false,
+            is_frame: false,
         }
     }
 
@@ -140,6 +146,16 @@ impl Account {
         self.calls.load(Relaxed)
     }
 
+    /// The most [frames](Charge::into_frame) that it has had queued at once.
+    pub fn frames_peak(&self) -> usize {
+        self.frames_peak.load(Relaxed)
+    }
+
+    /// Has the connection closed.
+    pub fn evict(&self) {
+        _ = self.evicted.set(());
+    }
+
     /// Whether the connection is so far within its share of a pool that it could take `bytes` more.
     pub fn affords(&self, pool: Pool, bytes: usize) -> bool {
         self.pools[pool].is_within_share(self.holding(pool).bytes, bytes)
@@ -188,6 +204,7 @@ pub(in crate::api) struct Charge {
     /// The period in which it began to await the client, if it does.
     awaits_since: Option<u32>,
     is_call: bool,
+    is_frame: bool,
 }
 
 impl Charge {
@@ -207,6 +224,17 @@ impl Charge {
     pub fn into_call(mut self) -> Self {
         if !std::mem::replace(&mut self.is_call, true) {
             self.account.calls.fetch_add(1, Relaxed);
+        }
+        self
+    }
+
+    /// Counts it as a frame that is queued for the client.
+    pub fn into_frame(mut self) -> Self {
+        assert!(!self.is_frame, "each frame has a charge of its own");
+        self.is_frame = true;
+        let frames = self.account.frames.fetch_add(1, Relaxed) + 1;
+        if frames > self.account.frames_peak() {
+            self.account.frames_peak.fetch_max(frames, Relaxed);
         }
         self
     }
@@ -365,6 +393,9 @@ impl Drop for Charge {
         self.release(self.bytes);
         if self.is_call {
             self.account.calls.fetch_sub(1, Relaxed);
+        }
+        if self.is_frame {
+            self.account.frames.fetch_sub(1, Relaxed);
         }
     }
 }

@@ -50,7 +50,7 @@ fn evict_beyond(
         if left_bytes <= bytes_max {
             return;
         }
-        _ = account.evicted.set(());
+        account.evict();
         left_bytes -= bytes;
     }
 }

@@ -15,6 +15,7 @@ use tokio::io::DuplexStream;
 use tokio::sync::OnceCell;
 
 use crate::api::call::Outgoing;
+use crate::api::connection::tables::{REMEMBERED_STREAMS, StreamTables};
 use crate::api::dispatch::{self, Dispatcher, Receiving};
 
 /// The most of a call's replies that has crossed the bridge unread. The rest stays charged to its account.
@@ -58,6 +59,7 @@ impl Bridge {
         let (calls, connection) = h2::client::Builder::new()
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_concurrent_reset_streams(REMEMBERED_STREAMS)
             .max_local_error_reset_streams(None)
             .data_frame_budget(usize::MAX)
             .handshake(near)
@@ -95,12 +97,17 @@ async fn serve(dispatcher: Arc<Dispatcher>, pipe: DuplexStream) {
         return;
     };
     let mut receiving = Receiving::new();
+    let mut tables = StreamTables::new(&dispatcher.account);
     let serve = poll_fn(|cx| {
+        let mut refused = 0;
         while let Poll::Ready(next) = http2.poll_accept(cx) {
             let Some(Ok((request, respond))) = next else { return Poll::Ready(()) };
-            dispatcher.admit(request, respond, &mut receiving);
+            refused += usize::from(!dispatcher.admit(request, respond, &mut receiving));
         }
         while let Poll::Ready(Some(())) = receiving.poll_next_unpin(cx) {}
+        if !tables.note_open(dispatcher.account.calls() + refused) {
+            dispatcher.account.evict();
+        }
         Poll::Pending
     });
     serve.await;
