@@ -1,6 +1,10 @@
-.PHONY: request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz archive-fuzz snapshot-fuzz standby-fuzz stored-fuzz block-fuzz adapter-fuzz
+.PHONY: fuzz-targets request-fuzz batch-fuzz entry-fuzz challenge-fuzz record-fuzz archive-fuzz snapshot-fuzz standby-fuzz stored-fuzz block-fuzz adapter-fuzz
 
 FUZZ_SECONDS ?= 600
+
+# Only checks that they all compile.
+fuzz-targets:
+	scripts/check-fuzz-targets
 
 # Requests from a client's bytes through a follower to the leader and back. Needs
 # `cargo install cargo-fuzz`.

@@ -5,7 +5,7 @@
 # Each step is a target, which also runs alone. These need no RocksDB, so they begin at once.
 EARLY_STEPS := lint-sources mutants log-prost package outside-tools
 # These use the build of `test-programs`.
-LATE_STEPS := workspace-tests known-issues store-mutants doc-tests clippy
+LATE_STEPS := workspace-tests known-issues store-mutants doc-tests clippy fuzz-targets
 # These have time limits, or hold up those that do. The others take only the CPU time that is left over.
 TIMED_STEPS := test-programs workspace-tests known-issues store-mutants log-prost
 
