@@ -5,9 +5,12 @@
 //! what they do to the latency of other clients.
 
 use bytes::Bytes;
+use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
 use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
+use tidemark_etcd::pb::{
+    Compare, DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest,
+};
 use tidemark_etcd::{CallError, Client};
 use tokio::task::JoinSet;
 
@@ -81,6 +84,22 @@ pub fn count_all_keys(times: usize) -> TxnRequest {
     repeated(&Op::RequestRange(RangeRequest { count_only: true, ..range(MANY) }), times)
 }
 
+/// A read that compares each of the many keys this many times. Every comparison holds, so none ends early.
+pub fn compare_all_keys(times: usize) -> TxnRequest {
+    let comparing = |count: usize| {
+        let is_newer = |revision: i64| Compare {
+            result: CompareResult::Greater.into(),
+            target: CompareTarget::Mod.into(),
+            key: MANY.0.into(),
+            range_end: MANY.1.into(),
+            target_union: Some(TargetUnion::ModRevision(-revision)),
+        };
+        TxnRequest { compare: (0..).take(count).map(is_newer).collect(), ..TxnRequest::default() }
+    };
+    let list = Op::RequestTxn(comparing(times.min(OPS_IN_A_LIST)));
+    txn(vec![list; times.div_ceil(OPS_IN_A_LIST)])
+}
+
 /// A write that is as deeply nested as a request may be. Its reply is deeper than most protobuf
 /// libraries accept.
 pub fn deeply_nested() -> TxnRequest {
@@ -118,7 +137,8 @@ fn repeated(op: &Op, times: usize) -> TxnRequest {
     txn(vec![Op::RequestTxn(repeated(op, OPS_IN_A_LIST)); times / OPS_IN_A_LIST])
 }
 
-fn writing(mut txn: TxnRequest) -> TxnRequest {
+/// Adds a small put to a transaction.
+pub fn writing(mut txn: TxnRequest) -> TxnRequest {
     txn.success.push(RequestOp { request: Some(put("attack/written", "")) });
     txn
 }

@@ -135,6 +135,11 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
     };
     let mut machines: Vec<_> = (0..6).map(start).collect();
     std::thread::sleep(std::time::Duration::from_secs(8));
+    let journal = |place| out.join(format!("host-{place}/host-{place}.jsonl"));
+    while !fs::read_to_string(journal(0)).is_ok_and(|it| it.contains("Started")) {
+        assert!(machines[0].try_wait().unwrap().is_none(), "the first machine has not started");
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
     machines[0].kill().unwrap();
     machines[0].wait().unwrap();
     machines[0] = start(0);
@@ -150,7 +155,6 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
     assert!(!said.contains("\n0 blocks of entries"), "{said}");
 
     // A machine that finishes twice does not stand in for one that never does.
-    let journal = |place| out.join(format!("host-{place}/host-{place}.jsonl"));
     let [first, second] = [1, 2].map(|place| fs::read_to_string(journal(place)).unwrap());
     fs::write(journal(1), first.replace("\"Finished\"", "")).unwrap();
     fs::write(journal(2), second + "\n\"Finished\"").unwrap();

@@ -10,7 +10,7 @@ use crate::cluster::Cluster;
 use crate::formats::write_log;
 use crate::last_copy::files_with;
 use crate::node::Node;
-use crate::program::{TIDEMARK, assert_says, command, eventually, init, run, tidemark};
+use crate::program::{TIDEMARK, assert_says, command, eventually, run, tidemark};
 use crate::tools::{contents, flip_a_bit};
 
 pub async fn back_up(cluster: &Cluster, to: &Path) -> Result<String, String> {
@@ -385,7 +385,7 @@ async fn an_interrupted_restore_serves_nothing_and_carries_on_when_it_is_run_aga
     for node in &new.nodes[1..] {
         assert!(!node.status().await.ready, "{} serves an empty ledger", node.name);
     }
-    assert_says(&init(&new.nodes[1].client, "--timeout 2").await.unwrap_err(), "n1");
+    crate::program::assert_init_gives_up(&new.nodes[1].client, 2, "n1").await;
     assert!(!new.nodes[0].exit().await.success());
     assert_says(&new.nodes[0].messages(), "run `tidemark restore` again");
 

@@ -372,13 +372,14 @@ async fn the_client_gets_past_two_nodes_that_refuse_every_call() {
 
 #[tokio::test]
 async fn the_client_leaves_a_follower_that_is_cut_off_from_the_others() {
-    let (cluster, network) = Cluster::start_on_links("").await;
+    let (cluster, network) = Cluster::start_on_links("--election-timeout 6s").await;
     let follower = cluster.follower().await;
     let order = [0, 1, 2].map(|it| (follower + it) % 3);
     let client = staying_client(&cluster, &order, false).await;
     network.change_links_from(follower, |link| link.delay = TIME_LIMIT * 2);
     network.change_links_to(follower, |link| link.delay = TIME_LIMIT * 2);
-    // The follower holds this for 5 s. The client must not need its answer to leave.
+    // The follower holds this for 17 election timeouts, which is longer than the test waits.
+    // The client must not need its answer to leave.
     let held = client.put(put(KEY.to_owned(), 1));
     let at = &cluster.nodes[follower].client;
     let has_left = async || client.endpoint().filter(|it| it != at).ok_or("it has not");

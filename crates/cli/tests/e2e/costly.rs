@@ -74,12 +74,17 @@ async fn large_deletes_depose_nobody_and_only_one_of_them_finds_the_keys() {
     assert_undisturbed(&mut cluster, term).await;
 }
 
+/// Scans of so many keys, repeated as often as one request may, read half a billion rows. That takes minutes.
+const ENDLESS: (usize, usize) = (200_000, 2700);
+
+/// Its range begins with tombstones. Keys follow them, since a compaction may drop the tombstones at any time.
 #[tokio::test]
 async fn a_scan_over_tombstones_holds_up_no_write_and_ends_with_its_caller() {
     let (mut cluster, client, term) = cluster("").await;
-    attack::put_many_keys(&client, 40_000).await.unwrap();
+    attack::put_many_keys(&client, 40_000 + ENDLESS.0).await.unwrap();
     attack::delete_many_keys(&client, 40_000).await.unwrap();
-    let (endless, other) = (attack::delete_all_keys(2700), connect(&cluster.nodes[0]));
+    let scan = |times| attack::writing(attack::compare_all_keys(times));
+    let (endless, other) = (scan(ENDLESS.1), connect(&cluster.nodes[0]));
 
     // This is twice what the leader's overlay holds.
     let others_write = async {
@@ -97,7 +102,7 @@ async fn a_scan_over_tombstones_holds_up_no_write_and_ends_with_its_caller() {
     within_limit("costly writes after cancelled ones", async {
         for _ in 0..10 {
             timeout(Duration::from_millis(100), client.txn(&endless)).await.unwrap_err();
-            other.txn(&attack::delete_all_keys(1)).await.unwrap();
+            other.txn(&scan(1)).await.unwrap();
         }
     })
     .await;
@@ -145,15 +150,15 @@ async fn small_writes_with_large_replies_stay_within_the_memory_limit() {
 async fn reads_end_when_their_caller_hangs_up_or_their_deadline_passes() {
     let cluster = Cluster::start(1, "--durability relaxed").await;
     let (node, client) = (&cluster.nodes[0], connect(&cluster.nodes[0]));
-    attack::put_many_keys(&client, 50_000).await.unwrap();
-    let endless = attack::count_all_keys(2700);
+    attack::put_many_keys(&client, ENDLESS.0).await.unwrap();
+    let endless = attack::compare_all_keys(ENDLESS.1);
 
     let impatient = connect(node).with_timeout(Duration::from_millis(500));
     for outcome in join_all((0..30).map(|_| impatient.txn(&endless))).await {
         assert!(matches!(outcome, Err(CallError::NoAnswer(_))), "{outcome:?}");
     }
     // The node has one thread for long reads, so this is answered only after the others.
-    client.txn(&attack::count_all_keys(1)).await.unwrap();
+    client.txn(&attack::compare_all_keys(1)).await.unwrap();
 
     let mut streams = raw_connection(node).await;
     let calls: Vec<_> = (0..30).map(|_| raw_call(&mut streams, &endless, Some("200m"))).collect();
@@ -162,7 +167,7 @@ async fn reads_end_when_their_caller_hangs_up_or_their_deadline_passes() {
         assert_eq!(status.code, Code::Unavailable);
         assert_says(&status.message, "deadline");
     }
-    client.txn(&attack::count_all_keys(1)).await.unwrap();
+    client.txn(&attack::compare_all_keys(1)).await.unwrap();
 }
 
 #[tokio::test]

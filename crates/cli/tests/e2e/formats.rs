@@ -306,8 +306,7 @@ async fn init_is_refused_while_another_release_calls() {
     let node = &cluster.nodes[0];
     let check = async {
         node.await_message("versions 98 to 99").await;
-        let refusal = crate::program::init(&node.client, "--timeout 5").await.unwrap_err();
-        assert_says(&refusal, "run the same release");
+        crate::program::assert_init_gives_up(&node.client, 5, "run the same release").await;
     };
     while_called_by("n9", node, check).await;
 }

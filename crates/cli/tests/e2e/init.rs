@@ -185,8 +185,7 @@ async fn an_init_that_gave_up_names_the_missing_member_and_never_fires_later() {
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     // n2 does not know yet that n1 is paused, so its requests wait in n1's socket.
     cluster.nodes[0].signal(Signal::STOP);
-    let gave_up = init(&cluster.nodes[1].client, "--timeout 4").await.unwrap_err();
-    assert_says(&gave_up, "n1");
+    crate::program::assert_init_gives_up(&cluster.nodes[1].client, 4, "n1").await;
     cluster.nodes[0].signal(Signal::CONT);
     assert_stays_out(&cluster.nodes[0]).await;
     assert_eq!(cluster.nodes[0].status().await.cluster_id, 0);

@@ -130,10 +130,18 @@ async fn leases_survive_a_transfer_a_restart_a_backup_and_a_recovery() {
     let mut old = Cluster::start(3, "").await;
     let mut client = old.nodes[0].connect().await;
     let long = hold(&mut client, 600, "long/", 1).await;
-    let short = hold(&mut client, 12, "short/", 1).await;
-    tokio::time::sleep(Duration::from_secs(6)).await;
-    let backup = old.dir.path().join("backup");
-    back_up(&old, &backup).await.unwrap();
+    let (short, backup) = eventually("a backup in the second half of a lease", async || {
+        let short = hold(&mut client, 12, "short/", 1).await;
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        let backup = old.dir.path().join(format!("backup-{short}"));
+        back_up(&old, &backup).await.unwrap();
+        let is_held = client.lease_time_to_live(short, None).await.unwrap().ttl() > 0;
+        if !is_held {
+            await_end(&mut client, short).await;
+        }
+        is_held.then_some((short, backup)).ok_or("the lease had ended")
+    })
+    .await;
 
     // The short lease may have been renewed at any time before the restore.
     let mut new = Cluster::plan(1, "127.0.0.1", "");

@@ -152,6 +152,9 @@ async fn a_change_that_would_lose_the_majority_is_refused() {
     cluster.nodes[dead].kill();
     // A member counts as alive until it has been silent for an election timeout.
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    for node in [leader, alive] {
+        cluster.nodes[node].await_silent_members(1).await;
+    }
 
     let at = cluster.endpoints();
     assert_says(

@@ -232,6 +232,13 @@ impl Node {
         self.await_status(words, |it| it.waiting.iter().any(|why| why.contains(words))).await
     }
 
+    /// Waits until it takes so many members for gone. It counts their silence in its own ticks, of which a starved node has few.
+    pub async fn await_silent_members(&self, count: usize) {
+        let silent =
+            |it: &Status| it.members.iter().filter(|it| it.program_version.is_none()).count();
+        self.await_status("silent members", |it| silent(it) >= count).await;
+    }
+
     pub async fn status(&self) -> Status {
         self.await_status("any status", |_| true).await
     }

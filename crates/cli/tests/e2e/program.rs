@@ -73,6 +73,18 @@ pub async fn init(endpoints: &str, flags: &str) -> Result<String, String> {
     tidemark(&format!("init --endpoints {endpoints} --timeout 80 {flags}")).await
 }
 
+/// Requires that `init` gives up after so many seconds, and says these words. A node that is too slow to answer within that
+/// time gets other words, so `init` is then run again. It must fail each time.
+pub async fn assert_init_gives_up(endpoints: &str, seconds: u32, words: &str) {
+    eventually(words, async || {
+        let said = init(endpoints, &format!("--timeout {seconds}")).await.unwrap_err();
+        let was_slow = said.contains(&format!("no answer from {endpoints}"));
+        assert!(was_slow || said.contains(words), "`{words}` is not in: {said}");
+        if was_slow { Err(said) } else { Ok(()) }
+    })
+    .await;
+}
+
 pub fn etcdctl_command(endpoints: &str, arguments: &str) -> Command {
     let mut etcdctl = command("etcdctl", "--dial-timeout 60s --command-timeout 60s");
     etcdctl.args(arguments.split_whitespace());

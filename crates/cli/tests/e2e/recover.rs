@@ -179,8 +179,10 @@ async fn a_recovered_cluster_is_throttled_only_once_it_takes_writes() {
     cluster.write(2, 100).await;
     cluster.assert_nothing_is_lost().await;
 
-    // A backup draws on the same budget. The wait lets the node's clock tick.
+    // A backup draws on the same budget. The node learns in its next tick that writes no longer wait, and its status is of a later one.
     tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.write(1, 100).await;
+    cluster.assert_nothing_is_lost().await;
     let back_up = async |node: &Node| {
         let to = node.data_dir.with_extension("backup");
         tidemark(&format!("backup --endpoints {} {}", node.client, to.display())).await

@@ -247,6 +247,9 @@ async fn a_deposed_leader_that_installs_a_checkpoint_never_shows_its_uncommitted
     cluster.nodes[(leader + 2) % 4].kill();
     // A member counts as present until it has been silent for two election timeouts or so.
     tokio::time::sleep(Duration::from_secs(3)).await;
+    for node in cluster.nodes.iter().filter(|it| it.is_started()) {
+        node.await_silent_members(3).await;
+    }
     old.signal(Signal::CONT);
 
     assert_eq!(within_limit("the watch's end", watcher).await.unwrap(), None);

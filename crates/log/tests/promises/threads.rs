@@ -146,8 +146,14 @@ fn a_log_that_writes_ahead_on_a_narrow_disk_goes_on_to_the_end_and_keeps_what_it
         rig.config.segment_size = 2 << 20;
         rig.config.batch_bytes_max = if seed % 2 == 0 { 300_000 } else { 4 << 20 };
         let (log, notices) = open(rig.seam(), &rig.config);
-        rig.disk.filter_syncs(|_, _| {
+        // A disk is narrow if its syncs are slow and large. So each is held until the next has its entries.
+        let is_held = Arc::new(AtomicBool::new(false));
+        let gate = Arc::clone(&is_held);
+        rig.disk.filter_syncs(move |_, _| {
             std::thread::sleep(Duration::from_millis(6));
+            while gate.load(Relaxed) {
+                std::thread::sleep(Duration::from_micros(100));
+            }
             true
         });
         let (mut ends, mut last, mut awaited) = (vec![0], 0, Ticket(0));
@@ -163,10 +169,12 @@ fn a_log_that_writes_ahead_on_a_narrow_disk_goes_on_to_the_end_and_keeps_what_it
         // Whatever is queued or written ahead when the appends pause must still become durable.
         for pause in 1..=3 {
             let (before, began) = (log.stats().writes_ahead, Instant::now());
-            while log.stats().writes_ahead <= before + 5 {
-                assert!(began.elapsed() < HANG, "seed {seed} does not write ahead");
+            while log.stats().writes_ahead <= before + 5 && began.elapsed() < HANG {
                 append(250).unwrap();
+                is_held.store(log.queued_bytes() < 300_000, Relaxed);
             }
+            is_held.store(false, Relaxed);
+            assert!(log.stats().writes_ahead > before + 5, "seed {seed} does not write ahead");
             awaited = if pause == 2 { log.save(vote(1)) } else { append(1) }.unwrap();
             wait_until_durable(&notices, awaited);
         }
