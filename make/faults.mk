@@ -50,14 +50,16 @@ next-version:
 	install -D target/release/tidemark target/next-version/tidemark
 	rm target/release/tidemark
 
-# The last release, from which a cluster can roll to this program.
+# The releases from which a cluster can roll to this program, the last one first.
+LAST := 5ba7ec97
 PREVIOUS := 5eeee02e
 ROLL := cargo test --release --workspace --locked --test e2e upgrade::rolling -- --include-ignored --nocapture
 
-# Rolls five nodes under load from the last release to this program, back, and on to the finish.
+# Rolls five nodes under load from each of those, or from PREVIOUS_BINARY, to this program, back, and on to the finish.
 rolling-upgrade-test:
 	scripts/setup test
-	previous=$${PREVIOUS_BINARY:-$$(scripts/build-commit $(PREVIOUS))} && PREVIOUS_BINARY=$$previous $(ROLL)
+	set -e; programs=$${PREVIOUS_BINARY:-$$(for it in $(LAST) $(PREVIOUS); do scripts/build-commit $$it; done)}; \
+	  for previous in $$programs; do PREVIOUS_BINARY=$$previous $(ROLL); done
 
 # Does the same from this program to the made-up one, to show that the next release can be reached.
 next-version-test: next-version

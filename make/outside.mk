@@ -4,11 +4,12 @@
 OUTSIDE := testing/outside/run --binary target/release/tidemark --known-issues
 
 # Every case, with new seeds. It takes over 20 minutes on 32 cores, and 20 GB of memory.
-# The cases about upgrades need OLD_BINARY, RELEASED_BINARY, PREVIOUS_BINARY and NEXT_BINARY. Building those replaces target/release/tidemark, so they come first.
+# The cases about upgrades need OLD_BINARY, RELEASED_BINARY, PREVIOUS_BINARY, LAST_BINARY and NEXT_BINARY. Building those replaces target/release/tidemark, so they come first.
 outside: build
 	old=$${OLD_BINARY:-$$(scripts/build-commit e089171)} && released=$${RELEASED_BINARY:-$$(scripts/build-commit e78b4e9b)} && \
-		previous=$${PREVIOUS_BINARY:-$$(scripts/build-commit $(PREVIOUS))} && $(MAKE) next-version && $(MAKE) build && \
-		OLD_BINARY=$$old RELEASED_BINARY=$$released PREVIOUS_BINARY=$$previous NEXT_BINARY=$(CURDIR)/target/next-version/tidemark $(OUTSIDE) --out out/outside
+		previous=$${PREVIOUS_BINARY:-$$(scripts/build-commit $(PREVIOUS))} && last=$${LAST_BINARY:-$$(scripts/build-commit $(LAST))} && \
+		$(MAKE) next-version && $(MAKE) build && \
+		OLD_BINARY=$$old RELEASED_BINARY=$$released PREVIOUS_BINARY=$$previous LAST_BINARY=$$last NEXT_BINARY=$(CURDIR)/target/next-version/tidemark $(OUTSIDE) --out out/outside
 
 CAN_ISOLATE := [ "$$(id -u)" = 0 ] && unshare --net --mount --pid --fork --mount-proc mount -t tmpfs tmpfs /run
 
