@@ -32,6 +32,8 @@ pub enum Class {
     Recount,
     /// Reading all rows at both ends of a return, and the receiver's slots.
     Proof,
+    /// Reading old log for the standbys that are behind.
+    Feed,
 }
 
 /// What a class is entitled to while the log is busy. Rates are in bytes a second.
@@ -53,7 +55,7 @@ pub(crate) struct Terms {
 
 impl Class {
     /// Every class, in the order of their numbers.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::OldLog,
         Self::Member,
         Self::Blobs,
@@ -67,6 +69,7 @@ impl Class {
         Self::Tables,
         Self::Recount,
         Self::Proof,
+        Self::Feed,
     ];
 
     pub(crate) fn terms(self) -> Terms {
@@ -85,6 +88,7 @@ impl Class {
             Self::Tables =>     ( 4.0,  64.0, 1.15, 0.7, None),
             Self::Recount =>    ( 2.0,   2.0, 1.0,  1.0, None),
             Self::Proof =>      (32.0, 256.0, 1.2,  0.7, Some(32.0)),
+            Self::Feed =>       (32.0, 128.0, 1.25, 0.8, Some(4.0)),
         };
         Terms { floor: floor * MIB, resting: resting * MIB, growth, cut, weight }
     }

@@ -143,7 +143,7 @@ impl Paces {
         let floor = floor.max(self.least_rates[class as usize]);
         let catch_up = CATCH_UP_FLOOR * self.log_bytes_per_sec;
         match class {
-            Class::OldLog | Class::Recheck | Class::Proof => floor.max(catch_up),
+            Class::OldLog | Class::Recheck | Class::Proof | Class::Feed => floor.max(catch_up),
             Class::Member => floor.max(catch_up / self.latest.donors.max(1) as f64),
             _ => floor,
         }
@@ -378,6 +378,12 @@ mod tests {
         let rate = |disk_mb, is_spare| rate_beside_slow_commits(Class::Proof, disk_mb, is_spare);
         assert!((500.0..850.0).contains(&rate(1000.0, true)), "{}", rate(1000.0, true));
         assert!(rate(4000.0, false) < 150.0, "{}", rate(4000.0, false));
+    }
+
+    #[test]
+    fn a_standby_that_is_behind_is_fed_faster_than_the_writes_however_slow_the_commits_are() {
+        let rate = rate_beside_slow_commits(Class::Feed, 4000.0, false);
+        assert!(rate > 100.0, "{rate}");
     }
 
     fn rate_beside_slow_commits(class: Class, disk_mb: f64, is_spare: bool) -> f64 {

@@ -156,7 +156,7 @@ impl Source {
             let batch = self.read(entries, encode).await?;
             self.backend
                 .scheduler
-                .take_async(Class::Watch, batch.frame.len(), tokio::time::sleep)
+                .take_async(Class::Feed, batch.frame.len(), tokio::time::sleep)
                 .await;
             return Some(batch);
         }
