@@ -2,6 +2,7 @@
 //!
 //! It runs on a thread of its own, which starts with the first standby. The rules are in [`tidemark_core::standby`].
 
+mod rations;
 mod session;
 mod source;
 
@@ -15,6 +16,7 @@ use tidemark_core::standby::Signal;
 use tidemark_store::StateRequest;
 use tokio::net::TcpStream;
 
+use self::rations::Rations;
 use self::source::{Guest, Source};
 use crate::api::backend::Backend;
 use crate::config::Config;
@@ -41,6 +43,7 @@ pub(crate) struct Feeds {
 
 struct Porter {
     source: Source,
+    rations: Rations,
     /// Connections that have yet to be admitted cannot displace those that have been.
     handshaking: ConnectionPool<IpAddr>,
     admitted: ConnectionPool<String>,
@@ -50,6 +53,7 @@ impl Feeds {
     pub fn new(config: &Config, backend: Arc<Backend>) -> Self {
         let porter = Porter {
             source: Source::new(config, backend),
+            rations: Rations::new(config.memory_limit_bytes as usize),
             handshaking: ConnectionPool::small(HANDSHAKES_MAX),
             admitted: ConnectionPool::small(CONNECTIONS_MAX),
         };
@@ -124,8 +128,12 @@ impl Porter {
                 _ => Ok(()),
             }
         };
-        link.give_state((&StateServer { handshake, store, scheduler }, &guest.hello.name), check)
-            .await
+        let server = StateServer { handshake, store, scheduler };
+        let admit = |request: StateRequest| {
+            let store = &server.store;
+            async move { self.rations.take(&request, |id| store.has_checkpoint(id)).await }
+        };
+        link.give_state((&server, &guest.hello.name), check, admit).await
     }
 }
 

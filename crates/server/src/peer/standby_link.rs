@@ -139,12 +139,13 @@ impl StandbyLink {
     }
 
     /// Answers such requests, for as long as `check` allows.
-    pub async fn give_state(
+    pub async fn give_state<Admission: Future>(
         self,
         (server, name): (&StateServer, &str),
         check: impl Fn(&StateRequest) -> io::Result<()>,
+        admit: impl Fn(StateRequest) -> Admission,
     ) -> io::Result<()> {
-        server.serve_while(self.stream, (name, Purpose::Transfer), check).await
+        server.serve_while(self.stream, (name, Purpose::Transfer), check, admit).await
     }
 }
 

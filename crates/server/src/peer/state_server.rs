@@ -30,15 +30,18 @@ pub(crate) struct StateServer {
 impl StateServer {
     /// Answers the requests on `stream`, for as long as `peer` is a member.
     pub async fn serve(&self, stream: Stream, peer: &Peer, purpose: Purpose) -> io::Result<()> {
-        self.serve_while(stream, (&peer.name, purpose), |_| self.check_partner(peer)).await
+        let check = |_: &_| self.check_partner(peer);
+        self.serve_while(stream, (&peer.name, purpose), check, |_| std::future::ready(())).await
     }
 
     /// Answers each request of the node with this `name` that passes `check`, both before and after the work.
-    pub(super) async fn serve_while(
+    /// The work waits for `admit`, whose outcome is kept until the reply has been sent.
+    pub(super) async fn serve_while<Admission: Future>(
         &self,
         mut stream: Stream,
         (name, purpose): (&str, Purpose),
         check: impl Fn(&StateRequest) -> io::Result<()>,
+        admit: impl Fn(StateRequest) -> Admission,
     ) -> io::Result<()> {
         let mut frames = Frames::new(StateRequest::BYTES_MAX);
         // The asking end hangs up when it has no more to ask.
@@ -49,9 +52,11 @@ impl StateServer {
             if let StateRequest::Summary { at_least: Some(_), .. } = request {
                 tracing::info!("sending the state to {name}");
             }
-            let reply =
-                while_saying_so(&mut stream, self.answer(request.clone(), purpose), SILENCE_MAX)
-                    .await?;
+            let work = async {
+                let admission = admit(request.clone()).await;
+                Ok((self.answer(request.clone(), purpose).await?, admission))
+            };
+            let (reply, _admission) = while_saying_so(&mut stream, work, SILENCE_MAX).await?;
             check(&request)?;
             timeout(IDLE_MAX, send(&mut stream, &reply)).await??;
         }

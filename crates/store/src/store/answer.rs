@@ -18,6 +18,11 @@ const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
 const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
 impl Store {
+    /// Whether it keeps the checkpoint of that name.
+    pub fn has_checkpoint(&self, id: u64) -> bool {
+        self.checkpoints.has(id)
+    }
+
     /// Identifies this state's tables. It changes when the state is replaced.
     pub fn source(&self) -> u64 {
         self.view.read().database().source

@@ -219,6 +219,10 @@ impl Checkpoints {
         self.all.lock().get(&id)?.listing.files.get(usize::try_from(place).ok()?).cloned()
     }
 
+    pub fn has(&self, id: u64) -> bool {
+        self.all.lock().contains_key(&id)
+    }
+
     /// Whether a checkpoint is of the database with this `source`.
     pub fn is_of(&self, id: u64, source: u64) -> bool {
         self.all.lock().get(&id).is_some_and(|checkpoint| checkpoint.listing.source == source)
