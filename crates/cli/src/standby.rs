@@ -54,15 +54,18 @@ pub fn run(command: &Command) -> Result<()> {
                 endpoints,
                 &ChangeStandbys {
                     standby: Some(standby),
-                    is_removal: false,
                     is_shared: *shared_key,
+                    ..Default::default()
                 },
             )?;
             outln!("{name} is admitted.");
         }
         Command::Remove { name, endpoints } => {
-            let removal =
-                ChangeStandbys { standby: Some(named(name)?), is_removal: true, is_shared: false };
+            let removal = ChangeStandbys {
+                standby: Some(named(name)?),
+                is_removal: true,
+                ..Default::default()
+            };
             let was_admitted = change(endpoints, &removal)?.get(name).is_some();
             ensure!(was_admitted, "{name} was not admitted: see `tidemark standby list`");
             outln!(

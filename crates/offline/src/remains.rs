@@ -258,8 +258,8 @@ impl Remains {
                         match (effect.table, &mut self.state) {
                             (Table::Keys, _) => _ = lost_keys.remove(&effect.key),
                             (Table::Auth, Some(state))
-                                if ![Quarantine::ROW.1, Standbys::ROW.1]
-                                    .contains(&&effect.key[..]) =>
+                                if effect.key != Quarantine::ROW.1
+                                    && !Standbys::ROWS.contains(&&effect.key[..]) =>
                             {
                                 state.note_later_change_of_users();
                             }

@@ -97,7 +97,7 @@ fn change(name: &str, keys: &[[u8; 32]], is_removal: bool) -> Request {
     Request::Command(Command::ChangeStandbys(ChangeStandbys {
         standby,
         is_removal,
-        is_shared: false,
+        ..Default::default()
     }))
 }
 

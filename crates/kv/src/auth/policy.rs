@@ -82,8 +82,8 @@ impl Policy {
             rows.roles.set(name, row.map(sized));
         } else if key == Quarantine::ROW.1 {
             rows.quarantine = Quarantine::of_row(value);
-        } else if key == Standbys::ROW.1 {
-            rows.standbys = Standbys::of_row(value).into();
+        } else if Standbys::ROWS.contains(&key) {
+            Arc::make_mut(&mut rows.standbys).set_row(key, value);
         } else if key == SETTINGS_KEY {
             rows.settings = Settings::decode(value.unwrap_or_default()).unwrap_or(Settings::LOCKED);
         }

@@ -4,7 +4,7 @@ use prost::Message;
 use tidemark_formats::ClusterVersion;
 
 use super::kind::{Access, Kind, Right, Rows};
-use crate::auth::{Admitted, Standbys};
+use crate::auth::{Admitted, ReservedKey, Standbys};
 use crate::{Keys, Refusal, Span, Table};
 
 /// Answers with the list as it was before it.
@@ -19,23 +19,41 @@ pub struct ChangeStandbys {
     /// Whether members have its keys too. They are then not [reserved](Standbys::reserved), for it or for any other standby.
     #[prost(bool, tag = "3")]
     pub is_shared: bool,
+    /// The [unsettled](Standbys::unsettled) keys that the asking member has found to be their standbys' own.
+    #[prost(message, repeated, tag = "4")]
+    pub found_own: Vec<ReservedKey>,
+    /// And those that it has found members to have too.
+    #[prost(message, repeated, tag = "5")]
+    pub found_shared: Vec<ReservedKey>,
 }
 
 impl ChangeStandbys {
     /// Makes this change to the standbys.
     pub fn apply_to(&self, standbys: &mut Standbys) {
+        // What root has said of a key meanwhile stands.
+        for unsettled in standbys.unsettled() {
+            if self.found_shared.contains(&unsettled) {
+                standbys.share(&unsettled.key);
+            } else if self.found_own.contains(&unsettled)
+                && !standbys.shared.contains(&unsettled.key)
+            {
+                standbys.reserve(unsettled);
+            }
+        }
         let Some(standby) = &self.standby else { return };
         standbys.list.retain(|it| it.name != standby.name);
-        if self.is_removal {
-            return;
+        if !self.is_removal {
+            standbys.list.push(standby.clone());
+            standbys.list.sort_by(|a, b| a.name.cmp(&b.name));
+            for key in standby.named_keys() {
+                if self.is_shared {
+                    standbys.share(&key.key);
+                } else {
+                    standbys.reserve(key);
+                }
+            }
         }
-        standbys.list.push(standby.clone());
-        standbys.list.sort_by(|a, b| a.name.cmp(&b.name));
-        if self.is_shared {
-            standbys.reserved.retain(|it| !standby.keys.contains(&it.key));
-        } else {
-            standbys.reserve(standby);
-        }
+        standbys.shared.retain(|key| standbys.list.iter().any(|it| it.keys.contains(key)));
     }
 }
 
@@ -49,7 +67,7 @@ impl Kind for ChangeStandbys {
     }
 
     fn needs(&self) -> Vec<(Table, Span<'_>)> {
-        vec![(Standbys::ROW.0, Span::Key(Standbys::ROW.1))]
+        Standbys::ROWS.map(|key| (Table::Auth, Span::Key(key))).into()
     }
 
     fn validate(&self) -> Result<(), Refusal> {
@@ -62,15 +80,20 @@ impl Kind for ChangeStandbys {
     }
 
     fn evaluate(&self, rows: &mut Rows<'_, impl Keys>) -> Result<Standbys, Refusal> {
-        let (table, key) = Standbys::ROW;
-        let before = Standbys::of_row(rows.before.find_value(table, key)?.as_deref());
+        let mut before = Standbys::default();
+        for key in Standbys::ROWS {
+            before.set_row(key, rows.before.find_value(Table::Auth, key)?.as_deref());
+        }
         let mut after = before.clone();
         self.apply_to(&mut after);
         if after.list.len() > Standbys::COUNT_MAX {
             return Err(Refusal::PolicyFull);
         }
-        if after != before {
-            rows.set(table, key.into(), after.encode_to_vec().into());
+        let changes = before.to_rows().into_iter().zip(after.to_rows());
+        for (key, (old, new)) in Standbys::ROWS.into_iter().zip(changes) {
+            if new != old {
+                rows.set(Table::Auth, key.into(), new);
+            }
         }
         Ok(before)
     }
@@ -91,5 +114,38 @@ mod tests {
         }
         let kept = [0].into_iter().chain(2..=Standbys::RESERVED_MAX).map(key);
         assert!(standbys.reserved.into_iter().map(|it| it.key).eq(kept));
+    }
+
+    fn admitted(name: &str) -> Admitted {
+        Admitted { name: name.to_owned(), keys: vec![format!("{name:>32}").into()] }
+    }
+
+    #[test]
+    fn a_leader_that_knows_only_the_list_frees_no_key() {
+        let mut standbys = Standbys::default();
+        ChangeStandbys { standby: Some(admitted("s1")), ..Default::default() }
+            .apply_to(&mut standbys);
+        let rewritten = Standbys { list: vec![admitted("s2")], ..Standbys::default() };
+        let mut read = Standbys::default();
+        for (key, value) in Standbys::ROWS.into_iter().zip(standbys.to_rows()) {
+            read.set_row(key, Some(&value));
+        }
+        read.set_row(Standbys::ROWS[0], Some(&rewritten.encode_to_vec()));
+        assert!(admitted("s1").named_keys().eq(read.reserved.clone()));
+        assert!(admitted("s2").named_keys().eq(read.unsettled()));
+    }
+
+    #[test]
+    fn a_late_finding_neither_admits_a_standby_nor_overrules_root() {
+        let list = ["s1", "s2", "s3"].map(admitted).into();
+        let mut standbys = Standbys { list, ..Standbys::default() };
+        let finding = ChangeStandbys { found_own: standbys.unsettled(), ..Default::default() };
+        let of = |name| ChangeStandbys { standby: Some(admitted(name)), ..Default::default() };
+        ChangeStandbys { is_shared: true, ..of("s1") }.apply_to(&mut standbys);
+        ChangeStandbys { is_removal: true, ..of("s2") }.apply_to(&mut standbys);
+        finding.apply_to(&mut standbys);
+        assert_eq!(standbys.list, ["s1", "s3"].map(admitted));
+        assert_eq!(standbys.unsettled(), []);
+        assert!(admitted("s3").named_keys().eq(standbys.reserved));
     }
 }

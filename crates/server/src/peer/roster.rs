@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidemark_kv::ChangeStandbys;
-use tidemark_kv::auth::{Policy, Standbys};
+use tidemark_kv::auth::{Policy, ReservedKey, Standbys};
 use tidemark_log::Position;
 use tidemark_replica::{ClusterConfig, DiskId, Lineage, Name, Replica, Secret, is_same_address};
 use tokio::sync::watch;
@@ -248,10 +248,27 @@ impl Roster {
         (own_name, own): (&Name, Option<PeerCertificate>),
     ) -> bool {
         own.inspect(|own| self.shown.note(own_name, own));
+        self.shuts_out_member(|standbys| change.apply_to(standbys))
+    }
+
+    fn shuts_out_member(&self, change: impl FnOnce(&mut Standbys)) -> bool {
         let mut after = Standbys::clone(&self.standbys);
-        change.apply_to(&mut after);
+        change(&mut after);
         let before = self.shown.shut_out_by(&self.standbys);
         self.shown.shut_out_by(&after).iter().any(|it| self.is_member(it) && !before.contains(it))
+    }
+
+    /// The change that settles the keys which an earlier program has admitted. Each is reserved, unless that would shut out a
+    /// member. Also returns whether this node knows every member's certificate.
+    pub fn settling(
+        &self,
+        (own_name, own): (&Name, Option<PeerCertificate>),
+    ) -> (ChangeStandbys, bool) {
+        own.inspect(|own| self.shown.note(own_name, own));
+        let is_shared = |key: &ReservedKey| self.shuts_out_member(|it| it.reserve(key.clone()));
+        let (found_shared, found_own) = self.standbys.unsettled().into_iter().partition(is_shared);
+        let has_met_all = self.members.values().all(|name| self.shown.has(name));
+        (ChangeStandbys { found_own, found_shared, ..ChangeStandbys::default() }, has_met_all)
     }
 }
 
@@ -469,6 +486,24 @@ mod tests {
             let own = (&own.name, own.certificate.clone());
             assert_eq!(roster.would_shut_out_member(&change, own), is_refused, "{change:?}");
         }
+    }
+
+    #[test]
+    fn a_key_that_an_earlier_program_has_admitted_is_reserved_unless_a_member_has_it() {
+        let [own, other, holder] = ["n1", "n2", "n1"].map(|it| peer(it, "any", &["a.example"]));
+        let mut roster = roster();
+        let admitted = [admission("s1", &holder), admission("s2", &other)];
+        Arc::make_mut(&mut roster.standbys)
+            .list
+            .extend(admitted.into_iter().filter_map(|it| it.standby));
+        let settling = |roster: &Roster| roster.settling((&own.name, own.certificate.clone()));
+        assert!(!settling(&roster).1, "it has yet to meet n2");
+        roster.check_name(&other).unwrap();
+        let (change, _) = settling(&roster);
+        apply(&mut roster, &change);
+        assert_eq!(roster.standbys.unsettled(), []);
+        roster.check_name(&other).unwrap();
+        roster.check_name(&holder).unwrap_err();
     }
 
     #[test]

@@ -46,6 +46,10 @@ impl ShownCertificates {
         self.0.lock().insert(name.clone(), certificate.clone());
     }
 
+    pub fn has(&self, name: &Name) -> bool {
+        self.0.lock().contains_key(name)
+    }
+
     /// The names that would be refused with those standbys.
     pub fn shut_out_by(&self, standbys: &Standbys) -> Vec<Name> {
         let shown = self.0.lock().clone().into_iter();
