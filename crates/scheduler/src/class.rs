@@ -88,7 +88,7 @@ impl Class {
             Self::Tables =>     ( 4.0,  64.0, 1.15, 0.7, None),
             Self::Recount =>    ( 2.0,   2.0, 1.0,  1.0, None),
             Self::Proof =>      (32.0, 256.0, 1.2,  0.7, Some(32.0)),
-            Self::Feed =>       (32.0, 128.0, 1.25, 0.8, Some(4.0)),
+            Self::Feed =>       ( 8.0, 128.0, 1.2,  0.7, Some(4.0)),
         };
         Terms { floor: floor * MIB, resting: resting * MIB, growth, cut, weight }
     }

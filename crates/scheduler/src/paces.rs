@@ -76,6 +76,8 @@ pub(crate) struct Paces {
     /// When `syncs` last learnt.
     baseline_at: Instant,
     log_bytes_per_sec: f64,
+    /// Whether transfers and old log have outrun the writes in the last period. Standbys then get what is left.
+    is_member_catching_up: bool,
     latest: Observation,
     busy_until: Instant,
     period: PeriodStart,
@@ -100,6 +102,7 @@ impl Paces {
             syncs: Baseline::default(),
             baseline_at: now,
             log_bytes_per_sec: 0.0,
+            is_member_catching_up: false,
             latest,
             busy_until: now,
             period: PeriodStart { at: now, log: latest, served: [0.0; CLASSES] },
@@ -143,7 +146,8 @@ impl Paces {
         let floor = floor.max(self.least_rates[class as usize]);
         let catch_up = CATCH_UP_FLOOR * self.log_bytes_per_sec;
         match class {
-            Class::OldLog | Class::Recheck | Class::Proof | Class::Feed => floor.max(catch_up),
+            Class::OldLog | Class::Recheck | Class::Proof => floor.max(catch_up),
+            Class::Feed if !self.is_member_catching_up => floor.max(catch_up),
             Class::Member => floor.max(catch_up / self.latest.donors.max(1) as f64),
             _ => floor,
         }
@@ -173,6 +177,8 @@ impl Paces {
         let used =
             |class: Class| (end.served[class as usize] - start.served[class as usize]) / seconds;
         self.log_bytes_per_sec = (end.log.synced_bytes - start.log.synced_bytes) as f64 / seconds;
+        self.is_member_catching_up =
+            used(Class::OldLog) + used(Class::Member) > self.log_bytes_per_sec;
         let (from, to) = (start.log, end.log);
         let mean = |time: Duration, count: u64| time.as_secs_f64() / count.max(1) as f64;
         let sync = mean(to.sync_time.saturating_sub(from.sync_time), to.syncs - from.syncs);
