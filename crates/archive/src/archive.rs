@@ -59,6 +59,11 @@ impl Archive {
         })
     }
 
+    /// The cluster that has written to it last, if any has.
+    pub fn owner(&self) -> Result<Option<u64>, ArchiveError> {
+        Ok(self.newest(None)?.map(|it| it.cluster_id))
+    }
+
     /// The newest manifest, if there is any. One that this process has just `created` need not be read, nor yet be listed.
     pub(crate) fn newest(
         &self,

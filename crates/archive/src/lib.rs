@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `writer`, `sweep`, `ledger` | Carry out the actions of an archiver, with the entries and the state of a node. Nothing else here can change an archive |
 //! | `archive`, `runs`, `target`, `verify` | Find a revision or a time, and read the objects that lead to it |
+//! | `later_logins` | Finds the changes of users that a restore would undo |
 //! | `base` | Lends the objects to the store, which cuts a state into them and puts it together again |
 //! | `snapshot` | Puts those objects into one file instead, for `etcdctl snapshot save` |
 //! | `format` | The names and the bytes of the objects |
@@ -18,6 +19,7 @@ mod base;
 mod bucket;
 mod error;
 mod format;
+mod later_logins;
 mod ledger;
 mod location;
 mod runs;
@@ -32,6 +34,7 @@ mod writer;
 
 pub use self::archive::Archive;
 pub use self::error::ArchiveError;
+pub use self::later_logins::LaterLogins;
 pub use self::ledger::{Ledger, unix_millis};
 pub use self::location::Location;
 pub use self::seal::Seal;

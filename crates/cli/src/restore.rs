@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use anyhow::{Context, ensure};
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
-use tidemark_archive::{Archive, Location, Until};
+use tidemark_archive::{Archive, LaterLogins, Location, Until};
 use tidemark_kv::Quarantine;
 use tidemark_log::Index;
 use tidemark_offline::explain;
@@ -34,6 +34,12 @@ pub struct Args {
     /// Accept that the backup lacks rows in this many spans of keys, where a sold slot may look free
     #[arg(long, value_name = "COUNT")]
     missing_spans: Option<usize>,
+    // Off by default, because the new cluster would let in whom the old one had shut out. It also spares the reading of
+    // the archive's later runs. Give it if that change is what the restore is to undo. See
+    // journal/bugs/a-restore-undid-auth-enable.md.
+    /// With --until: go on although users were turned on, or root's password was changed, after that point
+    #[arg(long, requires = "until")]
+    earlier_logins: bool,
     #[command(flatten, next_help_heading = "The settings that this member will be served with")]
     settings: Settings,
 }
@@ -42,8 +48,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::machine::fit_tool_into_cgroup(crate::machine::ARCHIVE_BYTES_MIN)?;
     let config = config_as_owner(args.settings)?;
     let _scratch = crate::confine::root_to_node(&config.data_dir, &config.runtime_dir)?;
-    let consent =
-        Consent { missing_spans: args.missing_spans.unwrap_or(0), warnings: Mutex::default() };
+    let consent = Consent {
+        missing_spans: args.missing_spans.unwrap_or(0),
+        earlier_logins: args.earlier_logins,
+        warnings: Mutex::default(),
+    };
     let (revision, quarantine) = match &args.backup {
         Location::Directory(path) if path.is_file() => {
             from_snapshot(path, args.until, &config, &consent)?
@@ -142,15 +151,20 @@ fn from_archive(
     let (mut building, check) = (Building::start(&target), |base: &_| {
         consent.check(base).map_err(|why| format!("{why:#}"))
     });
-    let quarantine = restore_archive((&archive, location, &target), config, &check, &mut |step| {
-        building.show(step);
-    });
+    let check_users = |restored: &_| {
+        consent.check_logins(|| archive.later_logins(&manifest, target.index, restored))
+    };
+    let quarantine =
+        restore_archive((&archive, location, &target), config, &check, &check_users, &mut |step| {
+            building.show(step);
+        });
     Ok((target.index, quarantine.context("the archive cannot be restored")?))
 }
 
 /// What the operator has accepted, and what to remind them of at the end.
 struct Consent {
     missing_spans: usize,
+    earlier_logins: bool,
     warnings: Mutex<Vec<String>>,
 }
 
@@ -174,6 +188,26 @@ impl Consent {
         }
         if differing::is_marked(backup.path())? {
             self.warn(format!("when the backup was taken, {}", differing::WARNING));
+        }
+        Ok(())
+    }
+
+    fn check_logins(&self, read: impl FnOnce() -> LaterLogins) -> Result<(), String> {
+        if self.earlier_logins {
+            return Ok(());
+        }
+        let LaterLogins { closed_at, unread } = read();
+        if let Some(Index(revision)) = closed_at {
+            return Err(format!(
+                "at revision {revision}, users were turned on or root's password was changed. The new cluster would \
+                 let in whom that has shut out. Run this again with --until {revision} or later, or with \
+                 --earlier-logins, and then repeat that change before clients can connect. What has been copied is kept"
+            ));
+        }
+        if let Some(error) = unread {
+            self.warn(format!(
+                "some later writes cannot be read ({error}). If those turned users on or changed root's password, repeat that"
+            ));
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ use tidemark_archive::snapshot::Snapshot;
 use tidemark_archive::{Archive, Location, Target};
 use tidemark_core::LogDirectory;
 use tidemark_kv::Quarantine;
+use tidemark_kv::auth::Policy;
 use tidemark_replica::{Membership, Seed};
 use tidemark_server::config::{ARCHIVE_WORK, Config, SNAPSHOT_WORK};
 use tidemark_server::formats::{self, Entries};
@@ -76,11 +77,12 @@ fn install_or_start_over(
 }
 
 /// Like [`restore`], for the `target` in the archive at `location`. It carries on with an interrupted restore from the same base,
-/// unless that has gone beyond the target.
+/// unless that has gone beyond the target. If `check_users` refuses those of the target, the restore stays unfinished.
 pub fn restore_archive(
     (archive, location, target): (&Archive, &Location, &Target),
     config: &Config,
     check: CheckBase<'_>,
+    check_users: &dyn Fn(&Policy) -> Result<(), String>,
     on_step: &mut (dyn FnMut(Step) + Send),
 ) -> Result<Quarantine, NodeError> {
     clock::check_against_archive(target.base.millis, std::time::SystemTime::now())?;
@@ -93,7 +95,10 @@ pub fn restore_archive(
         if applied.map_or(true, |it| it.index > target.index) {
             marker.start_over(config, origin.as_bytes())?;
         }
-        build_state(archive, target, (&state_dir, store_config(config)), check, on_step)
+        let store =
+            build_state(archive, target, (&state_dir, store_config(config)), check, on_step)?;
+        check_users(&store.policy()).map_err(|why| refused(&why))?;
+        Ok(store)
     })
 }
 

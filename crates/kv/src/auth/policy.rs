@@ -114,6 +114,13 @@ impl Policy {
         self.is_on() && self.0.users.rows.keys().any(|name| **name != *ROOT.as_bytes())
     }
 
+    /// Whether it lets in somebody whom the `later` one keeps out, and whom no [quarantine](Self::quarantine) would stop.
+    pub fn is_more_open_than(&self, later: &Self) -> bool {
+        let password =
+            |it: &Self| it.0.users.rows.get(ROOT.as_bytes()).map(|(root, _)| root.row.hash.clone());
+        later.is_on() && (!self.is_on() || password(self) != password(later))
+    }
+
     /// How many entries have changed it.
     pub fn changes(&self) -> u64 {
         self.0.settings.changes

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `settings` | [`Settings`]. It is the first effect of every entry that changes users or roles |
 //! | `role/` and a name | [`RoleRow`] |
-//! | `standbys` | [`Standbys`](super::Standbys) |
+//! | `standbys`, `standby-keys` | [`Standbys`](super::Standbys) |
 //! | `user/` and a name | [`UserRow`] |
 
 use bytes::Bytes;

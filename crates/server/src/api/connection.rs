@@ -245,7 +245,7 @@ mod tests {
                     client.read_exact(&mut rest).await.unwrap();
                     match head as u8 {
                         RST_STREAM => {
-                            resets.push(u32::from_be_bytes(rest[5..].try_into().unwrap()))
+                            resets.push(u32::from_be_bytes(rest[5..].try_into().unwrap()));
                         }
                         PING => break,
                         _ => {}

@@ -8,6 +8,7 @@
 //! The services share a `service`, and reach the rest of the node through `backend`. `watch_hub` feeds the watches, `login`
 //! checks passwords, `gateway` serves JSON, and `probes` the HTTP port. [`own`] defines the methods that etcd does not have.
 
+mod archive_owner;
 pub(crate) mod backend;
 mod budget;
 pub(crate) mod call;

@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, watch};
 use super::budget::{Budget, Pool};
 use super::call::Responder;
 use super::watch_hub::WatchHub;
+use crate::api::archive_owner::ArchiveOwner;
 use crate::api::backend::Backend;
 use crate::api::call::audit;
 use crate::api::call::caller::Caller;
@@ -42,6 +43,7 @@ pub(super) struct Service {
     pub(super) metrics: Arc<Metrics>,
     pub(super) budget: Arc<Budget>,
     state_gauges: StateGauges,
+    pub(super) archive_owner: ArchiveOwner,
     pub(super) watches: Arc<WatchHub>,
     reads: Reads,
     long_ranges: Arc<LongRanges>,
@@ -90,6 +92,7 @@ impl Service {
         Self {
             budget,
             state_gauges: StateGauges::default(),
+            archive_owner: ArchiveOwner::new(config),
             logged_init_token: 0.into(),
             passwords: Passwords::start(&aside),
             renewals: Renewals::start(Arc::clone(&backend), &aside),

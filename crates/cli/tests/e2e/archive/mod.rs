@@ -1,6 +1,7 @@
 //! Clusters write archives, to a directory and to S3, and other clusters are restored from them.
 
 mod bad_input;
+mod evidence;
 mod s3;
 
 use std::collections::BTreeMap;
