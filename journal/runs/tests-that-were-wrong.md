@@ -1119,3 +1119,18 @@ These were not wrong. A rule has replaced their expected result. Someone who wro
 
 The runner required "not applied" or "outcome unknown" in each error for a write. Its full disks show free space, so until nodes [measured hidden quotas](../decisions/660-one-account-of-the-last-room.md) none raised the alarm.
 `all-disks-bad` then met etcd's "database space exceeded", whose words are fixed, and which the manual lists as not applied. The runner now takes that one message for a refusal, and its replay checks that no such write shows.
+
+## Tests that relied on something being slow
+
+A whole submission failed CI because a scan over 40,000 tombstones once took under 100 ms: a compaction had dropped them. A reading of the suites found its kin.
+
+| Test | What it relied on | Now |
+|---|---|---|
+| `a_scan_over_tombstones_holds_up_no_write_*`, `reads_end_when_their_caller_hangs_up_*` | Tombstones that stay, and a slow count | 2,700 compares of 200,000 keys that stay, which is half a billion rows. A hung file could not serve, since no cancellation ends a hung read. `tombstones_are_charged_and_hide_no_key` pins its tombstones with a view |
+| `a_recovered_cluster_is_throttled_only_once_it_takes_writes` | A tick within 1 s | It also waits for a status of a later write |
+| `the_client_leaves_a_follower_that_is_cut_off_*` | Leaving within 5 s | The follower holds the call for 102 s, which is longer than the test waits |
+| `a_log_that_writes_ahead_on_a_narrow_disk_*` | Appends that outrun a sync of 6 ms | A gate holds each sync until the next has its entries |
+| `a_change_that_would_lose_the_majority_*`, `a_deposed_leader_that_installs_a_checkpoint_*` | Enough ticks within 3 s | They also wait until the nodes call those members silent |
+| `leases_survive_a_transfer_*` | A backup within 6 s | It checks that the lease outlived the backup, and otherwise takes another |
+| Three uses of `init --timeout` | A node that answers within 2 to 5 s | `init` must fail each time, and is run again only if that node gave no answer |
+| `a_fleet_on_many_hosts_outlasts_a_reboot_*` | A runner that starts within 8 s | It also waits for that runner's journal |

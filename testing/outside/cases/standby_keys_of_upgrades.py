@@ -32,8 +32,10 @@ def standby_key(rig: Rig, when: str) -> str:
     control(last, "LAST_BINARY is not set")
     nodes = rig.nodes(3, tls=True)
     for n in nodes:
-        n.binary = last if when == "before" else None
+        n.binary = last
     rig.boot(nodes)
+    if when == "between":
+        roll(nodes, None)
     member, standby = nodes[2], standby_of(rig, nodes)
     own_ip, standby.ip = standby.ip, "127.0.0.13"
     control(member.ip == standby.ip, "the addresses have changed")
