@@ -1,12 +1,12 @@
 //! `tidemark recover`: repairs a stopped node of a cluster that says it is waiting for the
 //! operator.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tidemark_log::Index;
 use tidemark_offline::{Consent, Recovery, rejoin};
-use tidemark_server::DirectoryLock;
 use tidemark_server::config::{check_runtime_dir, default_runtime_dir};
+use tidemark_server::{DirectoryLock, NodeDirs};
 use tidemark_task::outln;
 
 use crate::progress::Progress;
@@ -68,24 +68,35 @@ pub struct Args {
     resume: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    let dir = std::path::absolute(args.dir.or(args.data_dir).expect("clap requires one"))?;
+pub fn run(mut args: Args) -> anyhow::Result<()> {
+    let dir =
+        std::path::absolute(args.dir.take().or(args.data_dir.take()).expect("clap requires one"))?;
     crate::private::become_owner_of(&dir)?;
     anyhow::ensure!(
         dir.is_dir(),
         "{} is not a directory, so it holds no data: check that its volume is mounted",
         dir.display()
     );
-    let _lock = DirectoryLock::take(&dir)?;
-    let runtime_dir = args.runtime_dir.map_or_else(|| default_runtime_dir(&dir), Ok)?;
+    let runtime_dir = args.runtime_dir.take().map_or_else(|| default_runtime_dir(&dir), Ok)?;
     check_runtime_dir(&runtime_dir)?;
     let _scratch = crate::confine::root_to_node(&dir, &runtime_dir)?;
+    let missing = ["log", "state"].map(|name| (!dir.join(name).exists()).then_some(name));
+    let dirs = NodeDirs::anchored(&dir);
+    let _lock = DirectoryLock::take(&dirs.root)?;
+    let outcome = recover(&args, &dirs, &runtime_dir);
+    let in_place = dirs.check_in_place();
+    // A preview or a refusal leaves nothing behind. This fails for a directory that has been used.
+    missing.into_iter().flatten().for_each(|name| _ = std::fs::remove_dir(dirs.root.join(name)));
+    in_place.map_err(Into::into).and(outcome)
+}
+
+fn recover(args: &Args, dirs: &NodeDirs, runtime_dir: &Path) -> anyhow::Result<()> {
     if args.rejoin {
-        rejoin(&dir, &runtime_dir, |holds| outln!("{holds}"))?;
+        rejoin(dirs.clone(), runtime_dir, |holds| outln!("{holds}"))?;
         outln!("Its data is set aside, and it now counts as empty. Start the node as usual.");
         return Ok(());
     }
-    let recovery = Recovery::open(&dir, &runtime_dir)?;
+    let recovery = Recovery::open(dirs.clone(), runtime_dir)?;
     if args.resume {
         recovery.resume()?;
         outln!(

@@ -1,7 +1,7 @@
 //! `tidemark serve`: sets up the process, runs one node in it, and restarts it if the node asks for
 //! that.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -105,8 +105,9 @@ impl StopRequest {
 fn start_logging(config: &Config) {
     let levels =
         Targets::new().with_default(config.log_level).with_target(AUDIT_TARGET, LevelFilter::INFO);
+    let log_format = config.log_format;
     let format = tracing_subscriber::fmt()
-        .with_writer(|| messages::Queue)
+        .with_writer(move || LogWriter(log_format))
         // This bounds what is even considered. Above it, each of h2's many traces costs one comparison.
         .with_max_level(config.log_level.max(tracing::Level::INFO))
         .with_target(false)
@@ -114,5 +115,26 @@ fn start_logging(config: &Config) {
     match config.log_format {
         LogFormat::Text => format.finish().with(levels).init(),
         LogFormat::Json => format.json().flatten_event(true).finish().with(levels).init(),
+    }
+}
+
+/// Queues each line of the log, with its directories under their names.
+struct LogWriter(LogFormat);
+
+impl Write for LogWriter {
+    fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+        let text = String::from_utf8_lossy(line);
+        let named = match self.0 {
+            LogFormat::Text => tidemark_disk::with_names(&text),
+            LogFormat::Json => tidemark_disk::with_escaped_names(&text, |name| {
+                let quoted = serde_json::Value::from(name.to_string_lossy()).to_string();
+                quoted[1..quoted.len() - 1].to_owned()
+            }),
+        };
+        messages::Queue.write_all(named.as_bytes()).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
     }
 }

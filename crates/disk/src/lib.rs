@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod aligned;
+mod anchor;
 #[cfg(feature = "test-util")]
 mod fault;
 mod link;
@@ -13,6 +14,7 @@ mod typed_path;
 mod waiting;
 
 pub use aligned::{AlignedBuf, BLOCK};
+pub use anchor::{Anchor, name_of, with_escaped_names, with_names};
 #[cfg(feature = "test-util")]
 pub use fault::{DirImage, Fault, FaultDisk, Restore};
 pub use link::{is_link_refused, link_or_copy};

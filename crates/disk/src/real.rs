@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
+use crate::anchor::{LockedDir, reach};
 use crate::{BLOCK, Disk, File, Lock, OpenMode, Stat, platform, waiting};
 
 /// Entries may be confidential, so only the owner may use what is created here.
@@ -19,6 +20,9 @@ const FILE_MODE: u32 = 0o600;
 const DIR_MODE: u32 = 0o700;
 
 /// The machine's own file system. It creates files with mode 0600 and directories with mode 0700.
+///
+/// While it has a directory locked, every path in that leads into the directory that was locked, whatever is mounted there
+/// meanwhile. That needs Linux and `/proc`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RealDisk;
 
@@ -36,21 +40,12 @@ impl RealFile {
     }
 }
 
-#[derive(Debug)]
-struct RealLock(fs::File);
-
-impl Lock for RealLock {}
-
-impl Drop for RealLock {
-    fn drop(&mut self) {
-        // Closing is not enough: a child between fork and exec shares the descriptor.
-        let _ = self.0.unlock();
-    }
-}
+impl Lock for LockedDir {}
 
 impl Disk for RealDisk {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         waiting::may_wait()?;
+        let path = &reach(path);
         let mut options = fs::OpenOptions::new();
         options.read(true).write(!matches!(mode, OpenMode::Read | OpenMode::ReadDirect));
         options.create(mode == OpenMode::Create).mode(FILE_MODE);
@@ -71,11 +66,11 @@ impl Disk for RealDisk {
     }
 
     fn stat(&self, path: &Path) -> io::Result<Stat> {
-        fs::metadata(path).map(|metadata| stat(&metadata))
+        fs::metadata(reach(path)).map(|metadata| stat(&metadata))
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(dir)?
+        let mut names = fs::read_dir(reach(dir))?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
         names.sort();
@@ -83,36 +78,34 @@ impl Disk for RealDisk {
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
-        fs::DirBuilder::new().mode(DIR_MODE).create(path)
+        fs::DirBuilder::new().mode(DIR_MODE).create(reach(path))
     }
 
     fn remove_dir(&self, path: &Path) -> io::Result<()> {
-        fs::remove_dir(path)
+        fs::remove_dir(reach(path))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        fs::remove_file(reach(path))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(from, to)
+        fs::rename(reach(from), reach(to))
     }
 
     fn hard_link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::hard_link(from, to)
+        fs::hard_link(reach(from), reach(to))
     }
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        fs::File::open(dir)?.sync_all()
+        fs::File::open(reach(dir))?.sync_all()
     }
 
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Lock>> {
         // On macOS the first call starts a process. It must not inherit the lock, or the lock could
         // outlive this process if it is killed just then.
         platform::boot_uuid();
-        let file = fs::File::open(dir)?;
-        file.try_lock()?;
-        Ok(Box::new(RealLock(file)))
+        Ok(Box::new(LockedDir::take(dir)?))
     }
 
     fn nonce(&self) -> u64 {
@@ -127,6 +120,7 @@ impl Disk for RealDisk {
 
     fn remove_all(&self, path: &Path) -> io::Result<()> {
         // Unlike the provided method, this never follows a symbolic link.
+        let path = &reach(path);
         match fs::symlink_metadata(path) {
             Ok(metadata) if metadata.is_dir() => fs::remove_dir_all(path),
             Ok(_) => fs::remove_file(path),

@@ -124,7 +124,8 @@ pub trait Disk: Debug + Send + Sync {
     /// Makes the names in a directory durable.
     #[track_caller]
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
-    /// Locks a directory, or fails with [`io::ErrorKind::WouldBlock`].
+    /// Locks a directory, or fails with [`io::ErrorKind::WouldBlock`]. Until the lock ends, paths in `dir` must lead into
+    /// that same directory, even if a volume is mounted over it.
     fn lock(&self, dir: &Path) -> io::Result<Box<dyn Lock>>;
     /// A number that nobody can predict.
     fn nonce(&self) -> u64;

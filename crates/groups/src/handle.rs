@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use tidemark_log::disk::Lock;
 use tidemark_log::{
     Copied, Disk, Entry, Error, Index, Log, Meta, Position, Result, Term, Terms, Ticket, Verdict,
 };
@@ -27,6 +28,7 @@ pub struct Groups {
     unreadable: Arc<Unreadable>,
     upkeep: Option<JoinHandle<()>>,
     logs: Option<[Log; 2]>,
+    _lock: Box<dyn Lock>,
 }
 
 /// Figures for the host's metrics.
@@ -48,7 +50,7 @@ pub struct Stats {
 impl Found {
     /// Repairs the log, and opens it. Each group keeps its verdict until the host has accepted that.
     pub fn open(self) -> Result<Groups> {
-        let Opened { shared, logs, findings } = self.recover()?;
+        let Opened { shared, logs, lock, findings } = self.recover()?;
         let unreadable = Arc::<Unreadable>::default();
         let (theirs, their_list) = (shared.clone(), unreadable.clone());
         let upkeep = thread::Builder::new().name("log-upkeep".into());
@@ -56,7 +58,14 @@ impl Found {
             let path = shared.config.log.dir.clone();
             Error::Io { action: "start a thread for", path, cause: Arc::new(cause) }
         })?;
-        Ok(Groups { shared, findings, unreadable, upkeep: Some(upkeep), logs: Some(logs) })
+        Ok(Groups {
+            shared,
+            findings,
+            unreadable,
+            upkeep: Some(upkeep),
+            logs: Some(logs),
+            _lock: lock,
+        })
     }
 }
 

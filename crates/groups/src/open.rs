@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use tidemark_log::disk::Lock;
 use tidemark_log::{
     Copied, Disk, Error, Log, Loss, Meta, Notice, ReadAhead, Reader, Result, Term, Verdict,
 };
@@ -46,6 +47,8 @@ pub struct Found {
     /// It is missing if its own meta record is lost.
     votes: Option<tidemark_log::Found>,
     findings: Findings,
+    /// It keeps both logs, and their ballast, in the directory that was examined.
+    lock: Box<dyn Lock>,
 }
 
 /// What this open and earlier ones have found. A group is told of all that came after it was last opened.
@@ -64,6 +67,7 @@ pub(crate) struct Findings {
 pub(crate) struct Opened {
     pub shared: Arc<Shared>,
     pub logs: [Log; 2],
+    pub lock: Box<dyn Lock>,
     pub findings: Findings,
 }
 
@@ -103,6 +107,7 @@ impl Found {
         config.validate()?;
         let dir = &config.log.dir;
         let foreign = |name| Error::Foreign { dir: dir.clone(), name };
+        let lock = Log::lock(&*disk, dir)?;
         let names = disk.list(dir).unwrap_or_default();
         let is_ours = |name: &String| [STREAM_DIR, VOTES_DIR].contains(&name.as_str());
         let is_harmless = |name: &String| name == "lost+found" || name.starts_with('.');
@@ -154,11 +159,11 @@ impl Found {
         let copied_votes = votes.as_ref().filter(|_| has_lost).and_then(|it| it.copied);
         let signs = [stream.copied, copied_votes];
         let copied = signs.into_iter().flatten().max_by_key(|&it| it == Copied::RuntimeIsAhead);
-        Ok(Self { fresh, verdict, copied, disk, config, stream, votes, findings })
+        Ok(Self { fresh, verdict, copied, disk, config, stream, votes, findings, lock })
     }
 
     pub(crate) fn recover(self) -> Result<Opened> {
-        let Self { copied, disk, config, mut stream, votes, mut findings, .. } = self;
+        let Self { copied, disk, config, mut stream, votes, mut findings, lock, .. } = self;
         let [stream_ballast, votes_ballast] = Ballast::both(&config);
         stream_ballast.give_if_full(&*disk, &mut stream);
         let session = votes.iter().fold(stream.meta.term, |term, it| term.max(it.meta.term)).0 + 1;
@@ -228,7 +233,7 @@ impl Found {
         _ = listener.set(Arc::downgrade(&shared));
         shared.flush(shared.state.lock()).wait()?;
         shared.refill_ballast();
-        Ok(Opened { shared, logs: [stream_log, votes_log], findings })
+        Ok(Opened { shared, logs: [stream_log, votes_log], lock, findings })
     }
 }
 

@@ -16,6 +16,8 @@
 #[cfg(test)]
 mod fixture;
 pub mod local_backup;
+mod log_copy;
+mod nameless;
 mod origin;
 mod proof;
 mod recovery;

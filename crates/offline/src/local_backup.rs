@@ -32,7 +32,7 @@ pub fn rescue(
     let mut remains = Remains::find(
         &state_dir,
         Some(readable),
-        &[],
+        (&[], None),
         &OwnCluster::with_id(Some(status.cluster_id).filter(|id| *id != 0)),
         committed,
         &mut |_| {},

@@ -74,6 +74,11 @@ impl OwnCluster {
         !self.ids.is_empty()
     }
 
+    /// Whether this may be a membership of the node's cluster.
+    pub fn includes(&self, membership: &Membership) -> bool {
+        !self.is_known() || membership.cluster_id().is_some_and(|id| self.ids.contains(&id))
+    }
+
     /// Whether an earlier rescue may have left missing spans besides those that the state now `shows`.
     pub fn may_have_other_spans(&self, shows: &[KeySpan]) -> bool {
         let are_all_shown =

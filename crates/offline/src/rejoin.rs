@@ -5,8 +5,8 @@ use std::path::Path;
 use tidemark_core::{LogDirectory, examine_log};
 use tidemark_log::Meta;
 use tidemark_replica::Identity;
-use tidemark_server::NodeError;
 use tidemark_server::seed::{StandbyRecord, forget_standby, identity_in, refused};
+use tidemark_server::{NodeDirs, NodeError};
 use tidemark_store::{Store, list_of_differences};
 
 use crate::recovery::describe;
@@ -15,14 +15,16 @@ use crate::stopped::log_of_stopped_node;
 /// Sets a directory's state and log aside, after which it counts as empty, also for `init`. It first
 /// passes to `announce` what the directory holds. After a crash in here, run it again.
 pub fn rejoin(
-    data_dir: &Path,
+    dirs: impl Into<NodeDirs>,
     runtime_dir: &Path,
     announce: impl FnOnce(&str),
 ) -> Result<(), NodeError> {
+    let dirs = dirs.into();
+    let (data_dir, state_dir) = (&dirs.root, dirs.state.clone());
     if !data_dir.is_dir() {
         return Err(refused(&format!("{} is not a directory", data_dir.display())));
     }
-    let mut log = log_of_stopped_node(data_dir, runtime_dir)?;
+    let mut log = log_of_stopped_node(&dirs, runtime_dir)?;
     let found = examine_log(&mut log)?;
     let identity = identity_in(&found)?;
     let is_in_use = |identity: &&Identity| identity.mode().is_some() || identity.seed.is_some();
@@ -32,7 +34,6 @@ pub fn rejoin(
         None => "This directory belongs to no cluster.".to_owned(),
     });
 
-    let state_dir = data_dir.join("state");
     let aside = Store::set_aside_unopened(&state_dir)?;
     // The list is about the rows that have just gone, and would keep any other state out.
     if let Some(list) = list_of_differences(&state_dir) {

@@ -13,10 +13,7 @@
 //! emptied to follow a leader, or those of a log that was set aside because it had lost its identity.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -35,13 +32,13 @@ use tidemark_store::{
     set_damaged_state_aside,
 };
 
+use super::log_copy::emptied_in;
+use super::nameless::NamelessLog;
 use super::origin::{Origin, OwnCluster, has_row_of_another_history};
 use super::proof::{intact_entries, is_vouched_for};
 
 /// How much of the log is read, or applied, at a time.
 const APPLY_BYTES_MAX: usize = 8 << 20;
-/// A bad sector costs this much of a file that is copied.
-const COPIED_BYTES_MAX: usize = 4096;
 
 /// A state, and how far the log takes it.
 pub(super) struct Remains {
@@ -61,6 +58,8 @@ pub(super) struct Remains {
     pub applied: Position,
     /// The last entry that can be read together with all entries before it.
     pub kept: Position,
+    /// No later entry is kept.
+    through: Index,
     /// The terms of the entries from `applied` through `kept`.
     pub terms: Terms,
     /// The memberships from `applied` through `kept`. `None` stands for one that cannot be read.
@@ -71,8 +70,10 @@ pub(super) struct Remains {
     pub log_damage: Option<tidemark_log::Error>,
     /// The state's lost values, apart from those that the log replaces.
     pub lost_values: Vec<LostValue>,
-    /// Where the last entries come from, if not from the node's log. A second one is a salvage of the first.
+    /// Where the last entries come from, if not from the node's log.
     pub sequels: Vec<Sequel>,
+    /// The terms of the emptied or set-aside log that the last sequel is, or was salvaged from.
+    last_source: Option<Terms>,
     /// The policy as of `kept`.
     policy: Policy,
     /// The leases, with their keys, whose ends are kept and may not have committed.
@@ -101,7 +102,7 @@ impl Remains {
     pub fn find(
         state_dir: &Path,
         log: Option<ReadableLog<'_>>,
-        emptied: &[Inspection],
+        (emptied, aside): (&[Inspection], Option<&NamelessLog>),
         cluster: &OwnCluster,
         committed: Index,
         on_bytes: &mut dyn FnMut(usize),
@@ -141,13 +142,28 @@ impl Remains {
             faults.extend_from_slice(state.faults());
             let is_usable_as_it_is =
                 is_live && state.faults().is_empty() && !state.has_values_elsewhere();
-            candidates.push(Self {
-                is_usable_as_it_is,
-                is_unproven: origin == Origin::Unproven,
-                ..Self::of(Some(state), log, emptied, cluster.is_known(), on_bytes)?
-            });
+            let mut candidate = Self::of(Some(state), log, emptied, cluster.is_known(), on_bytes)?;
+            if let Some(aside) = aside.filter(|_| candidate.applied.index.0 > 0) {
+                candidate.go_on_with_nameless(aside, on_bytes)?;
+            }
+            let is_unproven = origin == Origin::Unproven;
+            candidates.push(Self { is_usable_as_it_is, is_unproven, ..candidate });
         }
-        if !candidates.iter().any(|it| it.is_usable_as_it_is && it.lost_values.is_empty()) {
+        let is_sound = |it: &Self| it.is_usable_as_it_is && it.lost_values.is_empty();
+        if let Some(aside) = aside.filter(|it| !it.is_given_up)
+            && !candidates.iter().any(|it| is_sound(it) && it.applied.index.0 > 0)
+        {
+            let mut replayed = Self::of(None, None, &[], cluster.is_known(), on_bytes)?;
+            replayed.go_on_with_nameless(aside, on_bytes)?;
+            let mut is_own = replayed.membership().is_none_or(|it| cluster.includes(it));
+            for candidate in &candidates {
+                is_own &= !candidate.contradicts(&aside.logs[0].reader.bulk())?;
+            }
+            if is_own && replayed.kept.index.0 > 0 {
+                candidates.push(Self { is_usable_as_it_is: !has_live, ..replayed });
+            }
+        }
+        if !candidates.iter().any(is_sound) {
             let mut log = log;
             for candidate in candidates.iter().filter(|_| !cluster.is_known()) {
                 if let Some(ReadableLog { reader, .. }) = log
@@ -170,23 +186,31 @@ impl Remains {
         (self.kept.index, has_all_rows, usize::MAX - self.lost_values.len(), !self.loses_users())
     }
 
-    /// Does without a damaged state, if `log` begins at the first entry and gives more.
-    pub fn prefer_whole_log(
+    /// Goes on with a log that was set aside, and with what can be salvaged of it.
+    fn go_on_with_nameless(
         &mut self,
-        log: &Inspection,
+        aside: &NamelessLog,
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(), NodeError> {
-        if self.is_usable_as_it_is || self.contradicts(&log.reader.bulk())? {
+        self.through = aside.through;
+        self.go_on_with(&aside.logs, on_bytes)?;
+        if self.contradicts(&aside.logs[0].reader.bulk())? {
             return Ok(());
         }
-        let mut replayed =
-            Self::of(None, None, std::slice::from_ref(log), self.has_log_identity, on_bytes)?;
-        if replayed.merit() > self.merit() {
-            replayed.faults = std::mem::take(&mut self.faults);
-            replayed.foreign = self.foreign.take();
-            *self = replayed;
+        self.go_on_with_emptied(&aside.logs, &aside.salvages, on_bytes)
+    }
+
+    /// Goes on with the `salvage` of a `log` without an identity, unless that log is of another history than the state.
+    pub fn go_on_with_salvage_of(
+        &mut self,
+        log: &Inspection,
+        salvage: &Salvage,
+        on_bytes: &mut dyn FnMut(usize),
+    ) -> Result<(), NodeError> {
+        if self.contradicts(&log.reader.bulk())? {
+            return Ok(());
         }
-        Ok(())
+        self.go_on_with_salvage(salvage, on_bytes)
     }
 
     /// The membership of the state, or without a state the last one among the kept entries.
@@ -217,17 +241,19 @@ impl Remains {
             has_log_identity,
             applied,
             kept: applied,
+            through: Index(u64::MAX),
             terms: Terms::new(applied),
             claimed: applied,
             log_damage: None,
             lost_values,
             sequels: Vec::new(),
+            last_source: None,
             policy,
             ended_leases: Quarantine::default(),
         };
         match log.filter(|log| log.terms.term(applied.index) == Some(applied.term)) {
             Some(log) => remains.follow(log, on_bytes)?,
-            None => emptied.iter().try_for_each(|log| remains.go_on_with(log, on_bytes))?,
+            None => remains.go_on_with(emptied, on_bytes)?,
         }
         Ok(remains)
     }
@@ -241,8 +267,9 @@ impl Remains {
         let mut lost_keys: BTreeSet<_> = self.lost_values.iter().map(|it| it.key.clone()).collect();
         let continues =
             terms.term(self.kept.index) == Some(self.kept.term) && !self.contradicts(reader)?;
-        while continues && self.kept.index < terms.last().index {
-            match intact_entries(reader, self.kept.index + 1, terms.last().index, APPLY_BYTES_MAX) {
+        let last = terms.last().index.min(self.through);
+        while continues && self.kept.index < last {
+            match intact_entries(reader, self.kept.index + 1, last, APPLY_BYTES_MAX) {
                 Ok(entries) => {
                     on_bytes(entries.iter().map(|entry| entry.payload.len()).sum());
                     for effect in entries.iter().flat_map(Effects::of).flatten() {
@@ -306,13 +333,30 @@ impl Remains {
         }))
     }
 
-    /// Goes on with `log` as the sequel, if there is none yet and it continues what is kept.
-    pub fn go_on_with(
+    /// How many of these `logs`, of which the first is the most up to date, are later than the last sequel's. An older log
+    /// may have entries that a later one has replaced.
+    fn later_than_sequel(&self, logs: &[Inspection]) -> Option<usize> {
+        if self.sequels.is_empty() {
+            return Some(logs.len());
+        }
+        logs.iter().position(|log| Some(&log.terms) == self.last_source.as_ref())
+    }
+
+    /// Goes on with `logs` for as long as one of them continues what is kept. A node empties its log in several parts.
+    fn go_on_with(
         &mut self,
-        log: &Inspection,
+        logs: &[Inspection],
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(), NodeError> {
-        if self.sequels.is_empty() { self.add_sequel(log, None, on_bytes) } else { Ok(()) }
+        let kept = self.kept;
+        for log in &logs[..self.later_than_sequel(logs).unwrap_or(0)] {
+            self.add_sequel(log, None, on_bytes)?;
+            if self.kept != kept {
+                self.last_source = Some(log.terms.clone());
+                return self.go_on_with(logs, on_bytes);
+            }
+        }
+        Ok(())
     }
 
     fn add_sequel(
@@ -370,19 +414,20 @@ impl Remains {
         Ok(())
     }
 
-    /// Goes on behind damage in the `emptied` logs, of which `salvages` has one each. If one of them is the
-    /// sequel, only its own salvage is used, since an older log may have entries that it replaced.
+    /// Goes on behind damage in the `emptied` logs, of which `salvages` has one each.
     pub fn go_on_with_emptied(
         &mut self,
         emptied: &[Inspection],
         salvages: &[Salvage],
         on_bytes: &mut dyn FnMut(usize),
     ) -> Result<(), NodeError> {
-        for (number, salvage) in salvages.iter().enumerate() {
-            let is_of =
-                |it: &Sequel| emptied.get(number).is_some_and(|log| log.terms == it.reader.terms());
-            if self.sequels.iter().all(is_of) {
-                self.go_on_with_salvage(salvage, on_bytes)?;
+        let (kept, usable) = (self.kept, self.later_than_sequel(emptied).map_or(0, |it| it + 1));
+        for (log, salvage) in emptied.iter().zip(salvages).take(usable) {
+            self.go_on_with_salvage(salvage, on_bytes)?;
+            if self.kept != kept {
+                self.last_source = Some(log.terms.clone());
+                self.go_on_with(emptied, on_bytes)?;
+                return self.go_on_with_emptied(emptied, salvages, on_bytes);
             }
         }
         Ok(())
@@ -444,12 +489,12 @@ impl Remains {
         Ok(store)
     }
 
-    /// Takes the sequel from the copy of the log in `aside`, if it is one of that log's emptied ones.
+    /// Takes the sequels that are emptied logs from the copy of the log in `aside`.
     pub fn read_emptied_from(&mut self, aside: &Path) -> Result<(), NodeError> {
-        if let Some(Sequel { reader, copy: None, .. }) = self.sequels.first_mut()
-            && let Some(copy) = emptied_in(aside)?.iter().find(|it| it.terms == reader.terms())
-        {
-            *reader = copy.reader.bulk();
+        for Sequel { reader, .. } in self.sequels.iter_mut().filter(|it| it.copy.is_none()) {
+            if let Some(copy) = emptied_in(aside)?.iter().find(|it| it.terms == reader.terms()) {
+                *reader = copy.reader.bulk();
+            }
         }
         Ok(())
     }
@@ -543,101 +588,4 @@ pub(super) fn unknown_membership() -> Membership {
     let cluster = Some(ClusterConfig { cluster_id, mode, window: WINDOW_DEFAULT, epoch: 0 });
     let seeded = Some(Lineage { root: Lineage::UNKNOWN_ROOT, ..Lineage::default() });
     Membership { cluster, seeded, ..Membership::default() }
-}
-
-/// The log that was set aside last in `log_dir`, and the logs that it had emptied, if it has lost its identity.
-///
-/// An empty log does not count. A recovery that reads such an aside first sets the node's new, empty log aside
-/// too. If it were then killed, that copy would hide the entries from the next run.
-pub(super) fn nameless_aside(
-    log_dir: &Path,
-) -> Result<Option<(Inspection, Vec<Inspection>)>, tidemark_log::Error> {
-    let asides = (1..=highest_aside(log_dir).unwrap_or(0)).map(|number| aside(log_dir, number));
-    for aside in asides.rev().filter(|it| it.is_dir()) {
-        let log = Log::inspect(Arc::new(RealDisk), &aside)?;
-        let is_nameless = log.meta.is_none();
-        let emptied = if is_nameless { emptied_in(&aside).unwrap_or_default() } else { Vec::new() };
-        if log.terms.base() != log.terms.last() || !emptied.is_empty() {
-            return Ok(is_nameless.then_some((log, emptied)));
-        }
-    }
-    Ok(None)
-}
-
-fn aside(log_dir: &Path, number: u32) -> PathBuf {
-    log_dir.join(if number == 1 { "aside".into() } else { format!("aside.{number}") })
-}
-
-fn highest_aside(log_dir: &Path) -> io::Result<u32> {
-    let mut highest = 0;
-    for entry in fs::read_dir(log_dir)? {
-        let number = match entry?.file_name().to_str().and_then(|it| it.strip_prefix("aside")) {
-            Some("") => Some(1),
-            suffix => suffix.and_then(|it| it.strip_prefix('.')?.parse().ok()),
-        };
-        highest = highest.max(number.unwrap_or(0));
-    }
-    Ok(highest)
-}
-
-/// Sets a copy of the log aside, and leaves the log in place. Returns the copy's directory.
-///
-/// If the log were moved, a crash could leave a state with uncommitted entries on a disk that does not say
-/// that it is a seed. Segments before the tail never change, and nor do emptied logs, so they are linked.
-pub(super) fn copy_log_aside(log_dir: &Path, log: &Inspection) -> io::Result<PathBuf> {
-    let aside = aside(log_dir, highest_aside(log_dir)? + 1);
-    fs::create_dir(&aside)?;
-    for entry in fs::read_dir(log_dir)? {
-        let from = entry?.path();
-        let to = aside.join(from.file_name().expect("an entry has a name"));
-        let is_sealed = from.extension().is_some_and(|it| it == "seg")
-            && log.tail.as_ref().is_none_or(|tail| from < tail.path);
-        if is_sealed {
-            link_or_copy(&from, &to)?;
-        } else if fs::metadata(&from)?.is_file() {
-            copy_what_can_be_read(&from, &to)?;
-        } else if from.ends_with("emptied") {
-            link_tree(&from, &to)?;
-        }
-    }
-    File::open(&aside)?.sync_all()?;
-    File::open(log_dir)?.sync_all().map(|()| aside)
-}
-
-fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
-    match fs::hard_link(from, to) {
-        Err(error) if tidemark_disk::is_link_refused(&error) => copy_what_can_be_read(from, to),
-        linked => linked,
-    }
-}
-
-fn link_tree(from: &Path, to: &Path) -> io::Result<()> {
-    if !from.is_dir() {
-        return link_or_copy(from, to);
-    }
-    fs::create_dir(to)?;
-    for entry in fs::read_dir(from)? {
-        let name = entry?.file_name();
-        link_tree(&from.join(&name), &to.join(name))?;
-    }
-    File::open(to)?.sync_all()
-}
-
-/// The logs that the node has emptied, of the log in `log_dir`.
-pub(super) fn emptied_in(log_dir: &Path) -> Result<Vec<Inspection>, tidemark_log::Error> {
-    Log::emptied(&(Arc::new(RealDisk) as _), log_dir)
-}
-
-fn copy_what_can_be_read(from: &Path, to: &Path) -> io::Result<()> {
-    let (from, to) = (File::open(from)?, File::create_new(to)?);
-    let (len, mut output) = (from.metadata()?.len(), io::BufWriter::with_capacity(1 << 20, &to));
-    for offset in (0..len).step_by(COPIED_BYTES_MAX) {
-        let mut block = vec![0; COPIED_BYTES_MAX.min((len - offset) as usize)];
-        if from.read_exact_at(&mut block, offset).is_err() {
-            block.fill(0);
-        }
-        output.write_all(&block)?;
-    }
-    output.flush()?;
-    to.sync_all()
 }

@@ -38,7 +38,7 @@ pub fn restore(
 ) -> Result<Quarantine, NodeError> {
     clock::check_against_backup(backup.path(), std::time::SystemTime::now())?;
     refuse_if_in_the_way(backup.path(), config)?;
-    make_seed(config, &backup.listing().encode(), |marker| {
+    make_seed(config, &backup.listing().encode(), |config, marker| {
         install_or_start_over(backup, (config, marker), on_bytes)
     })
 }
@@ -52,7 +52,7 @@ pub fn restore_snapshot(
 ) -> Result<Quarantine, NodeError> {
     clock::check_against_backup(path, std::time::SystemTime::now())?;
     refuse_if_in_the_way(path, config)?;
-    make_seed(config, &snapshot.stored().listing().encode(), |marker| {
+    make_seed(config, &snapshot.stored().listing().encode(), |config, marker| {
         let work = config.snapshot_work_dir();
         let backup = snapshot.unpack(store_config(config).memory_bytes, &work)?;
         check(&backup).map_err(|why| refused(&why))?;
@@ -89,8 +89,9 @@ pub fn restore_archive(
     if let Location::Directory(path) = location {
         refuse_if_in_the_way(path, config)?;
     }
-    let (origin, state_dir) = (format!("{location} {:?}", target.base), config.state_dir());
-    make_seed(config, origin.as_bytes(), |marker| {
+    let origin = format!("{location} {:?}", target.base);
+    make_seed(config, origin.as_bytes(), |config, marker| {
+        let state_dir = config.state_dir();
         let applied = open_store(&state_dir, store_config(config)).map(|it| it.progress().position);
         if applied.map_or(true, |it| it.index > target.index) {
             marker.start_over(config, origin.as_bytes())?;
@@ -119,9 +120,10 @@ pub fn build_state(
 fn make_seed(
     config: &Config,
     origin: &[u8],
-    build: impl FnOnce(&Marker) -> Result<Store, NodeError>,
+    build: impl FnOnce(&Config, &Marker) -> Result<Store, NodeError>,
 ) -> Result<Quarantine, NodeError> {
     let created = config.data_dir.ancestors().take_while(|it| !it.exists()).count();
+    let config = &config.anchored();
     let _lock = DirectoryLock::take(&config.data_dir)?;
     formats::check_data_dir(&config.data_dir, Entries::Newest)?;
     let marker = Marker::place(config, created)?;
@@ -131,7 +133,7 @@ fn make_seed(
     // Only the state is worth keeping: the log holds nothing but the node's identity.
     marker.delete_from(&config.log_dir(), |name| !name.starts_with("aside"))?;
 
-    let store = build(&marker)?;
+    let store = build(config, &marker)?;
     let membership = store.membership()?.and_then(|it| Membership::decode(&it.payload).ok());
     // A local backup may lack it, if it was in a bad block.
     let is_rescued = store.first_lost()?.is_some();
@@ -145,7 +147,8 @@ fn make_seed(
     drop(store);
     let found = LogFiles(config.for_log()).examine()?;
     open_as_seed(found, config.for_replica(0).name, seed)?.close()?;
-    marker.remove().map(|()| quarantine)
+    marker.remove()?;
+    config.dirs().check_in_place().map(|()| quarantine)
 }
 
 /// A backup must not lie among the files that the restore or the node replaces.
@@ -224,7 +227,10 @@ impl Marker {
             let mut options = File::options();
             let file = options.read(true).write(true).create(true).truncate(false).open(&path)?;
             file.sync_all()?;
-            data_dir.ancestors().take(created + 1).try_for_each(sync_directory)?;
+            tidemark_disk::name_of(&data_dir)
+                .ancestors()
+                .take(created + 1)
+                .try_for_each(sync_directory)?;
             Ok(file)
         };
         let file = place().map_err(|error| failed(&data_dir, &error))?;

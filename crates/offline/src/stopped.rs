@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use tidemark_log::{Found, Log, Meta, RealDisk};
 use tidemark_replica::{ClusterVersion, DiskId, Identity, Name, Seed};
-use tidemark_server::NodeError;
 use tidemark_server::config::is_default_runtime_dir;
 use tidemark_server::formats::{self, Entries};
 use tidemark_server::seed::{LogFiles, refuse_if_unfinished};
+use tidemark_server::{NodeDirs, NodeError};
 
 /// A seed's cluster has the newest version, whatever its state had. All its members copy that one state, so their rows agree.
 pub(crate) fn open_as_seed(found: Found, name: Name, mut seed: Seed) -> Result<Log, NodeError> {
@@ -21,12 +21,13 @@ pub(crate) fn open_as_seed(found: Found, name: Name, mut seed: Seed) -> Result<L
 
 /// The log of a directory that a command may work on, in the mode in which it was last opened.
 pub(crate) fn log_of_stopped_node(
-    data_dir: &Path,
+    dirs: &NodeDirs,
     runtime_dir: &Path,
 ) -> Result<LogFiles, NodeError> {
+    let data_dir = &dirs.root;
     refuse_if_unfinished(data_dir)?;
     formats::check_data_dir(data_dir, Entries::All)?;
-    let mut config = tidemark_log::Config::new(data_dir.join("log"), runtime_dir);
+    let mut config = tidemark_log::Config::new(&dirs.log, runtime_dir);
     config.supersedes_copies = is_default_runtime_dir(data_dir, runtime_dir);
     if let Ok(inspection) = Log::inspect(Arc::new(RealDisk), &config.dir) {
         config.mode = inspection.mode;

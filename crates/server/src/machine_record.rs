@@ -34,7 +34,7 @@ pub(crate) struct Recollection {
 
 impl Recollection {
     pub fn read(config: &Config) -> Option<Self> {
-        let log_dir = std::path::absolute(config.log_dir()).ok()?;
+        let log_dir = std::path::absolute(tidemark_disk::name_of(&config.log_dir())).ok()?;
         let name = format!("volume-{:016x}", crate::host::hash(log_dir.as_os_str().as_bytes()));
         let lasting = lasting_dir();
         if lasting.is_none() {

@@ -1,6 +1,7 @@
 //! Runs a node from start to stop, on the thread of the caller.
 
 use std::io;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +14,14 @@ use crate::api::probes::Probes;
 use crate::config::Config;
 use crate::error::{Exit, NodeError};
 use crate::node::Node;
+use crate::node_dirs::NodeDirs;
 use crate::workers::space::Ballast;
 use crate::{blocking, standby};
 
 /// The pause before a start that failed for lack of space is tried again, once no ballast is left.
 const START_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How soon a node notices that a volume has been mounted over its directory.
+const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs a node until SIGTERM or SIGINT. SIGHUP makes it read its certificates again.
 ///
@@ -32,13 +36,24 @@ pub fn run(
         Builder::new_current_thread().enable_all().thread_name("background").build()?;
     let _entered = background.enter();
     background.spawn(background_tasks);
-    let mut stop_signals = StopSignals::install()?;
+    // A thread that is never joined may use its paths until the process ends.
+    let config: &Config = Box::leak(Box::new(config.anchored()));
+    let mut stop_signals = StopSignals::install(config.dirs())?;
     let hangup = signal(SignalKind::hangup())?;
 
-    match start_when_there_is_space(config, probes, &background, &mut stop_signals)? {
-        Some(node) => node.run_until(stop_signals.recv(), hangup, background),
-        None => Ok(Exit::Stopped),
+    let outcome = match start_when_there_is_space(config, probes, &background, &mut stop_signals) {
+        Ok(Some(node)) => node.run_until(stop_signals.recv(), hangup, background),
+        not_started => not_started.map(|_| Exit::Stopped),
+    };
+    let Some(name) = stop_signals.replaced_dir else { return outcome };
+    if let Err(error) = outcome {
+        tracing::error!("{error}");
     }
+    tracing::warn!(
+        "{} was mounted, unmounted or replaced while this node ran, so it starts again on what is there now",
+        name.display()
+    );
+    Ok(Exit::Restart)
 }
 
 /// Starts the node, and keeps trying for as long as it lacks disk space or file descriptors.
@@ -76,23 +91,36 @@ fn start_when_there_is_space(
     }
 }
 
-/// The two signals that ask a node to stop.
+/// What stops a node: one of two signals, or another directory in the place of its own.
 struct StopSignals {
     terminate: Signal,
     interrupt: Signal,
+    dirs: NodeDirs,
+    replaced_dir: Option<PathBuf>,
 }
 
 impl StopSignals {
-    fn install() -> io::Result<Self> {
+    fn install(dirs: NodeDirs) -> io::Result<Self> {
         let terminate = signal(SignalKind::terminate())?;
         let interrupt = signal(SignalKind::interrupt())?;
-        Ok(Self { terminate, interrupt })
+        Ok(Self { terminate, interrupt, dirs, replaced_dir: None })
     }
 
     async fn recv(&mut self) {
         tokio::select! {
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
+            name = replacement_of(&self.dirs) => self.replaced_dir = Some(name),
         }
+    }
+}
+
+async fn replacement_of(dirs: &NodeDirs) -> PathBuf {
+    loop {
+        let dirs = dirs.clone();
+        if let Ok(Some(name)) = blocking::run(move || dirs.replaced().map(PathBuf::from)).await {
+            return name;
+        }
+        tokio::time::sleep(DIRECTORY_CHECK_INTERVAL).await;
     }
 }

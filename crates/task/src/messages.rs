@@ -39,7 +39,7 @@ pub fn start() -> io::Result<()> {
 
 /// Writes a line that is too important to drop, after all that is queued, and waits for that.
 pub fn say(line: &str) {
-    write_and_wait(format!("{line}\n").into_bytes());
+    write_and_wait(format!("{}\n", tidemark_disk::with_names(line)).into_bytes());
 }
 
 /// Waits until all that is queued has been written.

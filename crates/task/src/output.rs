@@ -26,7 +26,8 @@ macro_rules! errln {
 
 /// What [`outln!`] calls.
 pub fn write_out(line: Arguments<'_>) {
-    if let Err(failure) = writeln!(io::stdout(), "{line}") {
+    if let Err(failure) = writeln!(io::stdout(), "{}", tidemark_disk::with_names(&line.to_string()))
+    {
         FAILURE.lock().get_or_insert(failure);
     }
 }

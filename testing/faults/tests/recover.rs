@@ -214,6 +214,11 @@ impl Machine {
     }
 }
 
+fn has_files(dir: &Path) -> bool {
+    let paths = fs::read_dir(dir).into_iter().flatten().map(|it| it.unwrap().path());
+    paths.into_iter().any(|path| !path.is_dir() || has_files(&path))
+}
+
 fn replica_config() -> tidemark_replica::Config {
     tidemark_replica::Config {
         name: "n1".into(),
@@ -342,6 +347,62 @@ fn an_interrupted_recovery_from_a_corrupt_state_and_a_short_log_loses_no_more_th
         Machine::corrupt(&machine.dir.path().join("data/state"));
         interrupt_recovery(&machine, machine.copy_log_badly(), 0);
     }
+}
+
+/// Flips a bit in the value of entry 30 in the log, which the state has not applied.
+fn flip_a_bit(machine: &Machine) {
+    let log = Log::inspect(Arc::new(RealDisk), &machine.dir.path().join("data/log")).unwrap();
+    let path = log.tail.unwrap().path;
+    let mut bytes = fs::read(&path).unwrap();
+    let at = bytes.windows(500).position(|it| it == [30; 500]).unwrap();
+    bytes[at + 100] ^= 4;
+    fs::write(&path, bytes).unwrap();
+    fs::File::open(&path).unwrap().sync_all().unwrap();
+}
+
+/// The log has to move, and only it has the entries.
+fn interrupt_recovery_of_a_nameless_log(damage: fn(&Machine)) {
+    if !can_mount("a recovery on a faulty disk") {
+        return;
+    }
+    let machine = Machine::stopped();
+    let log_dir = machine.dir.path().join("data/log");
+    damage(&machine);
+    for name in ["meta.a", "meta.b"] {
+        fs::remove_file(log_dir.join(name)).unwrap();
+    }
+    for dir in [&log_dir, log_dir.parent().unwrap()] {
+        fs::File::open(dir).unwrap().sync_all().unwrap();
+    }
+    let recover = |machine: &Machine| {
+        let consent = Consent { after: Some(LAST.index), missing_spans: 0 };
+        machine.recovery().preview(|_| {}).unwrap().accept_loss(consent).unwrap();
+    };
+    let check = |machine: &Machine| {
+        let has_moved = machine.dir.path().join("data/log/aside.2").exists();
+        recover(machine);
+        let store = machine.store();
+        assert_eq!(store.progress().position, LAST);
+        assert_eq!(keys(&store.view()), keys(&history(LAST.index).1));
+        if has_moved { "moved" } else { "in place" }
+    };
+    let outcomes = machine.interrupt_everywhere(|| recover(&machine), check);
+    assert_eq!(outcomes, ["in place", "moved"].into());
+}
+
+#[test]
+fn an_interrupted_recovery_of_a_log_without_an_identity_or_a_state_keeps_every_entry() {
+    interrupt_recovery_of_a_nameless_log(|machine| {
+        fs::remove_dir_all(machine.dir.path().join("data/state")).unwrap();
+    });
+}
+
+#[test]
+fn an_interrupted_recovery_of_a_log_without_an_identity_corrects_a_bit_beside_a_corrupt_state() {
+    interrupt_recovery_of_a_nameless_log(|machine| {
+        Machine::corrupt(&machine.dir.path().join("data/state"));
+        flip_a_bit(machine);
+    });
 }
 
 /// A value is corrupt, and the state has lost its list of blob files. The log has a copy of the value.
@@ -523,7 +584,7 @@ fn an_interrupted_restore_leaves_nothing_or_a_refusal_or_everything_and_can_be_r
         let data = machine.dir.path().join("data");
         let outcome = if refuse_if_unfinished(&data).is_err() {
             "refuses"
-        } else if fs::read_dir(&data).is_ok_and(|mut files| files.next().is_some()) {
+        } else if has_files(&data) {
             assert_restored(machine);
             return "as after";
         } else {

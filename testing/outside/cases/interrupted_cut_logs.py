@@ -4,11 +4,12 @@ import re
 import signal
 
 from cases import case
+from cases.killed_recovery import killed_at
 from rig import ROWS_PER_MB, Node, Rig, control, fill, flip, insist, require, restart, row, sell, serving, still_shows, until
 
 
 def killer_at_cut_off(n: Node) -> list:
-    return ["strace", "-f", "-P", n.dir / "log/cut-off", "-etrace=mkdir,mkdirat", "-einject=mkdir,mkdirat:signal=KILL"]
+    return killed_at(n.dir / "log/cut-off", "mkdir,mkdirat")
 
 
 @case("interrupted-recover-gives-up-values-behind-a-bad-record", is_start=False)

@@ -1,9 +1,16 @@
 """A recovery that is killed, and run again."""
 import re
 import signal
+from pathlib import Path
 from rig import (Rig, control, require,
                  restart, sell, serving, sh, still_shows, stop)
 from cases import case
+
+
+def killed_at(path: Path, calls: str) -> list[str]:
+    """A wrapper that kills a command at one of these calls on `path`, which it may reach through a descriptor of its directory."""
+    ways = [path, *(f"/proc/self/fd/{descriptor}/{path.name}" for descriptor in range(3, 32))]
+    return ["strace", "-f", *(f"-P{way}" for way in ways), f"-etrace={calls}", f"-einject={calls}:signal=KILL"]
 
 
 def killed_recover(rig: Rig, damage: str, is_killed_late: bool) -> str:
@@ -25,8 +32,8 @@ def killed_recover(rig: Rig, damage: str, is_killed_late: bool) -> str:
     first, words = offer()
     control(first and first > len(sold) and "with --accept-loss." in words, f"the first preview asks for more: {words}")
     if rig.armed:
-        path, calls = (n.dir / "state", "mkdir,mkdirat") if is_killed_late else (n.dir / "log/mark", "rename,renameat,renameat2")
-        killer = ["strace", "-f", "-P", path, f"-etrace={calls}", f"-einject={calls}:signal=KILL"]
+        path, calls = (n.dir / "state/outgoing", "mkdir,mkdirat") if is_killed_late else (n.dir / "log/mark", "rename,renameat,renameat2")
+        killer = killed_at(path, calls)
         control(rig.tool(*command, "--accept-loss", wrapper=killer)[0] == -signal.SIGKILL, "it was not killed")
     second, words = offer()
     require(second == first, f"it offered the writes up to revision {first}, and now offers {second}: {words[:250]}")

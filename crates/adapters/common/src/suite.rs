@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidemark_disk::Fault;
-use tidemark_log::{Config, Disk, Entry, Error, FaultDisk, Index, Meta, Term};
+use tidemark_log::{Config, Disk, Entry, Error, FaultDisk, Index, Meta, RealDisk, Term};
 use tidemark_log_groups::Groups;
 
 use crate::start::tests::machine;
@@ -20,17 +20,29 @@ const KINDS: [Kind; 2] = [Kind::Own, Kind::Shared];
 const LAST: u64 = 200;
 
 fn open(kind: Kind, disk: Arc<dyn Disk>, start: Start) -> MemberLog {
-    let mut config = Config::new("/log", "/run");
+    open_in(kind, disk, Config::new("/log", "/run"), start, || {})
+}
+
+/// `meanwhile` runs between the first look at the directory and the first change of it.
+fn open_in(
+    kind: Kind,
+    disk: Arc<dyn Disk>,
+    mut config: Config,
+    start: Start,
+    meanwhile: impl FnOnce(),
+) -> MemberLog {
     (config.segment_size, config.prepare_bytes_per_second) = (64 << 10, 0);
-    let place = match kind {
-        Kind::Own => Place::own(disk, config),
+    let found = match kind {
+        Kind::Own => start.examine(disk, config).inspect(|_| meanwhile()),
         Kind::Shared => {
             let mut shared = tidemark_log_groups::Config::new("", "");
             (shared.log, shared.cache_bytes, shared.replay_bytes) = (config, 1 << 10, 16 << 10);
-            Place::Shared(Arc::new(Groups::examine(disk, shared).unwrap().open().unwrap()), 7)
+            let found = Groups::examine(disk, shared).unwrap();
+            meanwhile();
+            start.examine_at(Place::Shared(Arc::new(found.open().unwrap()), 7))
         }
     };
-    MemberLog::accept(start.examine_at(place).unwrap(), Meta::default(), || {}).unwrap()
+    MemberLog::accept(found.unwrap(), Meta::default(), || {}).unwrap()
 }
 
 fn entry(index: u64) -> Entry {
@@ -95,5 +107,30 @@ fn read_gives_the_whole_range_or_an_error_whichever_read_of_the_disk_fails() {
             }
         }
         assert!(failures > 1, "{kind:?}: no read failed after the first entry");
+    }
+}
+
+/// A rename stands for the mount.
+#[test]
+#[cfg(target_os = "linux")]
+fn log_that_is_mounted_after_an_empty_directory_was_examined_stays_as_it_is() {
+    for kind in KINDS {
+        let (home, run) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let [dir, volume, covered] = ["log", "volume", "covered"].map(|it| home.path().join(it));
+        let (disk, config) = (Arc::new(RealDisk), Config::new(&dir, run.path()));
+        let mut log = open_in(kind, disk.clone(), config.clone(), Start::New, || {});
+        log.append(vec![entry(1)]).unwrap();
+        drop(log);
+        std::fs::rename(&dir, &volume).unwrap();
+
+        let mount = || {
+            std::fs::rename(&dir, &covered).unwrap();
+            std::fs::rename(&volume, &dir).unwrap();
+        };
+        let mut log = open_in(kind, disk.clone(), config.clone(), Start::New, mount);
+        log.append((1..=LAST).map(entry).collect()).unwrap();
+        drop(log);
+        let log = open_in(kind, disk, config, Start::Restart, || {});
+        assert!(read_all(&log).unwrap() == [entry(1)], "{kind:?}");
     }
 }

@@ -40,6 +40,7 @@ mod init;
 mod large_deletes;
 mod last_copy;
 mod last_write;
+mod late_mounts;
 mod leases;
 mod locks;
 mod machine_record;

@@ -44,6 +44,11 @@ impl Log {
         Found::examine(disk, config)
     }
 
+    /// Creates `dir` if it is missing, and locks it. It is public for logs that are built on this one.
+    pub fn lock(disk: &dyn Disk, dir: &Path) -> Result<Box<dyn Lock>> {
+        lock(disk, dir)
+    }
+
     /// Describes the log in `dir` without locking or changing it, however damaged it is.
     pub fn inspect(disk: Arc<dyn Disk>, dir: &Path) -> Result<Inspection> {
         Inspection::take(disk, dir)
@@ -56,5 +61,14 @@ impl Log {
     #[expect(clippy::needless_pass_by_value, reason = "it takes what `examine` does")]
     pub fn set_aside(disk: Arc<dyn Disk>, config: Config) -> Result<()> {
         aside::set_aside(&*disk, &config)
+    }
+
+    /// Completes a [`set_aside`](Self::set_aside) that was interrupted, if there is one. The next open would do that too.
+    pub fn finish_setting_aside(disk: &dyn Disk, dir: &Path) -> Result<()> {
+        if disk.stat(&dir.join(crate::layout::ASIDE_UNFINISHED)).is_err() {
+            return Ok(());
+        }
+        let _lock = lock(disk, dir)?;
+        aside::finish(disk, dir)
     }
 }

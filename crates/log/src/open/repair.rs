@@ -207,7 +207,7 @@ fn allocator(
 
 /// Makes the path to a new log durable. We cannot know how much of it a killed process created.
 fn sync_ancestors(disk: &dyn Disk, dir: &Path) -> Result<()> {
-    for ancestor in dir.ancestors().skip(1) {
+    for ancestor in tidemark_disk::name_of(dir).ancestors().skip(1) {
         let ancestor = if ancestor.as_os_str().is_empty() { Path::new(".") } else { ancestor };
         match disk.sync_dir(ancestor) {
             // We cannot have created anything in there.

@@ -80,6 +80,12 @@ impl Salvage {
         Self::scan_through(disk, dir, record, Index(u64::MAX))
     }
 
+    /// As [`scan`](Self::scan), for a log that has lost its term and vote. **What it writes has none,** so the new log is
+    /// only for reading, or for a member with a new id.
+    pub fn scan_without_meta(disk: Arc<dyn Disk>, dir: &Path) -> Result<Self> {
+        Self::scan_through(disk, dir, MetaRecord::default(), Index(u64::MAX))
+    }
+
     /// Reads all segments of each [emptied log](crate::Reader::keep_emptied) in `dir`, with the most up to date first.
     pub fn scan_emptied(disk: &Arc<dyn Disk>, dir: &Path) -> Result<Vec<Self>> {
         let scan = |Emptied { path, base, last }| {

@@ -2,7 +2,7 @@
 
 mod report;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use tidemark_core::LogDirectory;
@@ -10,15 +10,14 @@ use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Position, RealDisk, Salvage, Terms, Verdict,
 };
 use tidemark_replica::{DiskId, Doubt, Identity, Seed};
-use tidemark_server::NodeError;
 use tidemark_server::seed::{LogFiles, UNNAMED, forget_standby, identity_in, refused};
+use tidemark_server::{NodeDirs, NodeError};
 use tidemark_store::{KeySpan, ReadableState};
 
+use crate::log_copy::{copy_log_aside, emptied_in};
+use crate::nameless::{NamelessLog, salvage_of};
 use crate::origin::OwnCluster;
-use crate::remains::{
-    ReadableLog, Remains, copy_log_aside, emptied_in, nameless_aside, unknown_membership,
-};
-
+use crate::remains::{ReadableLog, Remains, unknown_membership};
 use crate::stopped::{log_of_stopped_node, open_as_seed};
 
 pub(crate) use self::report::describe;
@@ -29,7 +28,7 @@ pub struct Recovery {
     /// This is `None` if the log is gone, or has lost its identity.
     found: Option<Found>,
     log: LogFiles,
-    data_dir: PathBuf,
+    dirs: NodeDirs,
     identity: Identity,
 }
 
@@ -60,10 +59,13 @@ pub struct Consent {
 
 impl Recovery {
     /// Looks at the directory of a stopped node. Nothing that it holds is changed.
-    pub fn open(data_dir: &Path, runtime_dir: &Path) -> Result<Self, NodeError> {
-        let mut log = log_of_stopped_node(data_dir, runtime_dir)?;
+    pub fn open(dirs: impl Into<NodeDirs>, runtime_dir: &Path) -> Result<Self, NodeError> {
+        let dirs = dirs.into();
+        let mut log = log_of_stopped_node(&dirs, runtime_dir)?;
+        // Otherwise its entries would be split between two directories.
+        Log::finish_setting_aside(&RealDisk, &log.0.dir)?;
         // Examining a log creates its directory.
-        let found = match log.0.dir.try_exists()?.then(|| log.examine()) {
+        let found = match has_files(&log.0.dir)?.then(|| log.examine()) {
             None | Some(Err(tidemark_log::Error::MetaLost { .. })) => None,
             Some(Err(tidemark_log::Error::Io { action: "read", path, cause }))
                 if path.extension().is_some_and(|it| it == "a" || it == "b") =>
@@ -76,14 +78,11 @@ impl Recovery {
             Some(found) => Some(found?),
         };
         let identity = found.as_ref().map(identity_in).transpose()?.flatten();
+        // Only `recover --rejoin` leaves a log that never had an identity.
+        let is_used = found.as_ref().is_none_or(|found| found.fresh);
         let unnamed =
-            || Identity::blank(UNNAMED.into(), DiskId::random(&mut fastrand::Rng::new()), true);
-        Ok(Self {
-            found,
-            log,
-            data_dir: data_dir.to_owned(),
-            identity: identity.unwrap_or_else(unnamed),
-        })
+            || Identity::blank(UNNAMED.into(), DiskId::random(&mut fastrand::Rng::new()), is_used);
+        Ok(Self { found, log, dirs, identity: identity.unwrap_or_else(unnamed) })
     }
 
     /// Declares that the directory is the latest copy of its disk, whether it was moved on purpose or
@@ -117,7 +116,7 @@ impl Recovery {
     pub fn preview(mut self, mut on_bytes: impl FnMut(usize)) -> Result<Preview, NodeError> {
         let salvage = self.salvage_tail()?;
         let log_dir = &self.log.0.dir.clone();
-        let has_log = self.found.as_ref().map_or(log_dir.try_exists()?, |found| !found.fresh);
+        let has_log = self.found.as_ref().map_or(has_files(log_dir)?, |found| !found.fresh);
         let log = has_log.then(|| Log::inspect(Arc::new(RealDisk), log_dir)).transpose()?;
         let terms =
             self.found.as_ref().map(|found| &found.terms).or(log.as_ref().map(|it| &it.terms));
@@ -126,13 +125,23 @@ impl Recovery {
         let readable = reader.as_ref().map(|reader| ReadableLog { terms: &terms, reader });
 
         let cluster = OwnCluster::of(&self.identity);
-        let (state_dir, emptied) = (self.data_dir.join("state"), emptied_in(log_dir));
+        let (state_dir, emptied) = (self.dirs.state.clone(), emptied_in(log_dir));
         let (emptied, unread) = emptied.map_or_else(|why| (Vec::new(), Some(why)), |it| (it, None));
         let saved = self.identity.committed;
         let is_in_log = terms.term(saved.index) == Some(saved.term);
         let committed = if is_in_log { saved.index } else { Index(0) };
+        let is_nameless = self.found.is_none() && log.is_some();
+        let salvaged = is_nameless.then(|| salvage_of(log_dir)).transpose()?;
+        let is_empty = terms.base() == terms.last()
+            && salvaged.as_ref().is_none_or(|it| it.ranges().is_empty());
+        let aside =
+            is_empty.then(|| NamelessLog::find(log_dir, &self.identity)).transpose()?.flatten();
+        let others = (&emptied[..], aside.as_ref());
         let mut remains =
-            Remains::find(&state_dir, readable, &emptied, &cluster, committed, &mut on_bytes)?;
+            Remains::find(&state_dir, readable, others, &cluster, committed, &mut on_bytes)?;
+        if let Some((log, salvage)) = log.as_ref().zip(salvaged.as_ref()) {
+            remains.go_on_with_salvage_of(log, salvage, &mut on_bytes)?;
+        }
         let salvage = match salvage {
             // If that scan fails, the preview still names the bad entry as the start of the loss.
             None if remains.log_damage.is_some() => self.salvage()?.and_then(Result::ok),
@@ -151,16 +160,6 @@ impl Recovery {
                 }
                 Err(why) => remains.log_damage = Some(why),
             }
-        }
-        // A node sets a log aside that has lost its identity, and so does a recovery that is interrupted.
-        if terms.base() == terms.last()
-            && remains.state.is_some()
-            && let Some((log, emptied)) = nameless_aside(log_dir)?
-        {
-            for log in [&log].into_iter().chain(&emptied) {
-                remains.go_on_with(log, &mut on_bytes)?;
-            }
-            remains.prefer_whole_log(&log, &mut on_bytes)?;
         }
         let identity = &mut self.identity;
         remains.note_seed(Some(&identity.membership));
@@ -265,7 +264,7 @@ impl Preview {
         }
         let gives_up_entries = self.gives_up_entries();
         let Self { recovery, log: inspection, mut remains, seed, contested, .. } = self;
-        let Recovery { found, log: mut files, data_dir, identity } = recovery;
+        let Recovery { found, log: mut files, dirs, identity } = recovery;
         let (log_dir, first_lost) = (files.0.dir.clone(), seed.first_lost);
         let not_aside =
             |error| refused(&format!("cannot set {} aside: {error}", log_dir.display()));
@@ -287,12 +286,12 @@ impl Preview {
         // The state is about to get entries that may never have committed, or to lose rows. So the disk
         // first leaves its cluster.
         let log = open_as_seed(found, identity.name, seed)?;
-        forget_standby(&data_dir)?;
+        forget_standby(&dirs.root)?;
         let moved = moved_to.map(|aside| Log::inspect(Arc::new(RealDisk), &aside)).transpose()?;
         let reader = moved.map_or_else(|| log.reader(), |moved| moved.reader).bulk();
 
         let unsure = (first_lost <= last).then(|| (first_lost, contested.unwrap_or(last + 1)));
-        let store = remains.into_store(&data_dir.join("state"), &reader, unsure)?;
+        let store = remains.into_store(&dirs.state, &reader, unsure)?;
         store.snapshot_and_wait()?;
         Ok(log.close()?)
     }
@@ -321,6 +320,10 @@ impl Preview {
             .and_then(|(it, mode)| Doubt::ack_mark_for(it, mode));
         doubt.max(found_now).max(Some(self.claimed)).filter(|furthest| *furthest > self.seed.last)
     }
+}
+
+fn has_files(dir: &Path) -> std::io::Result<bool> {
+    Ok(dir.try_exists()? && dir.read_dir()?.next().is_some())
 }
 
 /// Whether damage has ended the log before entries that it once had.
@@ -359,6 +362,67 @@ mod tests {
         log.append(history(20, 20)).unwrap();
         log.close().unwrap();
         Recovery::open(&data_dir, &runtime_dir).unwrap().preview(|_| {}).unwrap()
+    }
+
+    fn lose_identity_in(dir: &Path) -> LogFiles {
+        let log = preview_in(dir, DiskId(1)).recovery.log;
+        for name in ["meta.a", "meta.b"] {
+            std::fs::remove_file(log.0.dir.join(name)).unwrap();
+        }
+        log
+    }
+
+    fn offer_in(dir: &Path) -> Option<u64> {
+        let recovery = Recovery::open(&dir.join("data"), &dir.join("run")).unwrap();
+        recovery.preview(|_| {}).ok().map(|preview| preview.seed.last.index.0)
+    }
+
+    #[test]
+    fn one_flipped_bit_costs_no_entry_of_a_log_without_an_identity_wherever_that_lies() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut log = lose_identity_in(dir.path());
+        let tail = Log::inspect(Arc::new(RealDisk), &log.0.dir).unwrap().tail.unwrap();
+        let mut bytes = std::fs::read(&tail.path).unwrap();
+        bytes[tail.end_offset as usize - 30_000] ^= 1;
+        std::fs::write(&tail.path, bytes).unwrap();
+        assert_eq!(offer_in(dir.path()), Some(20));
+        log.set_aside().unwrap();
+        assert_eq!(offer_in(dir.path()), Some(20));
+    }
+
+    #[test]
+    fn a_log_that_a_killed_node_was_setting_aside_is_found_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let log_dir = lose_identity_in(dir.path()).0.dir;
+        std::fs::create_dir(log_dir.join("aside.new")).unwrap();
+        for name in ["list.a", "list.b"] {
+            std::fs::rename(log_dir.join(name), log_dir.join("aside.new").join(name)).unwrap();
+        }
+        assert_eq!(offer_in(dir.path()), Some(20));
+    }
+
+    #[test]
+    fn a_log_that_was_emptied_in_two_parts_gives_both() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut files = preview_in(dir.path(), DiskId(1)).recovery.log;
+        let found = files.examine().unwrap();
+        let meta = found.meta.clone();
+        let log = found.open(meta).unwrap();
+        log.durable(log.append(history(30, 20).split_off(20)).unwrap()).wait().unwrap();
+        log.reader().keep_emptied_between(Index(0), Index(20)).unwrap();
+        log.reader().keep_emptied(Index(20)).unwrap();
+        log.reset(Position { term: Term(1), index: Index(90) }).unwrap();
+        log.close().unwrap();
+        assert_eq!(emptied_in(&files.0.dir).unwrap().len(), 2);
+        assert_eq!(offer_in(dir.path()), Some(30));
+    }
+
+    #[test]
+    fn a_log_that_the_operator_has_given_up_is_not_offered_again() {
+        let dir = tempfile::tempdir().unwrap();
+        lose_identity_in(dir.path());
+        crate::rejoin(&dir.path().join("data"), &dir.path().join("run"), |_| {}).unwrap();
+        assert_eq!(offer_in(dir.path()), None);
     }
 
     /// The directory may be a rehearsal's copy, and that file its original's.

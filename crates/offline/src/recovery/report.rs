@@ -144,7 +144,7 @@ impl fmt::Display for Preview {
                  cluster's volume. Find out which, since the higher term proves nothing."
             )?;
         }
-        if let Some(list) = list_of_differences(&self.recovery.data_dir.join("state")) {
+        if let Some(list) = list_of_differences(&self.recovery.dirs.state) {
             writeln!(
                 f,
                 "SOME OF ITS ROWS DIFFER FROM ANOTHER MEMBER'S, and may be wrong: see {}.",

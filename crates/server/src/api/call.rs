@@ -592,7 +592,7 @@ fn frame(header: &ResponseHeader, mut reply: EncodedResponse) -> (Bytes, Vec<Byt
 }
 
 pub(super) fn status(failure: &Failure) -> Status {
-    Status::new(failure.code(), failure.to_string())
+    Status::new(failure.code(), tidemark_disk::with_names(&failure.to_string()))
 }
 
 /// A map would otherwise take room for six, which is 624 bytes.

@@ -26,6 +26,8 @@ use serde::{Deserialize, Serialize};
 pub use settings::{Settings, archive_keep, check_if_path, without_secret};
 use tidemark_archive::Location;
 use tidemark_log::{Disk, RealDisk};
+
+use crate::node_dirs::NodeDirs;
 pub use url::Url;
 
 /// The largest request must fit in one segment, with its framing.
@@ -51,6 +53,8 @@ pub struct Config {
     pub name: String,
     /// Holds `log` and `state`. Absolute; it may not exist yet.
     pub data_dir: PathBuf,
+    /// The directories that were found there, once they have been [anchored](Self::anchored).
+    pub anchored: Option<NodeDirs>,
     /// Kept by a restart and emptied by a reboot. Absolute; it may not exist yet.
     pub runtime_dir: PathBuf,
     /// Where etcd clients connect.
@@ -257,6 +261,7 @@ impl Config {
             listen_http: address(given.listen_http).unwrap_or_else(|| loopback(2381)),
             name,
             data_dir,
+            anchored: None,
             listen_client,
             advertise_client,
             initial_cluster,
@@ -374,12 +379,24 @@ impl Config {
 
     /// Where the log lives.
     pub fn log_dir(&self) -> PathBuf {
-        self.data_dir.join("log")
+        self.dirs().log
     }
 
     /// Where the state lives.
     pub fn state_dir(&self) -> PathBuf {
-        self.data_dir.join("state")
+        self.dirs().state
+    }
+
+    /// The data directory, with those of the log and the state.
+    pub fn dirs(&self) -> NodeDirs {
+        self.anchored.clone().unwrap_or_else(|| NodeDirs::from(&self.data_dir))
+    }
+
+    /// The same settings, whose paths stay with the directories that they lead to now.
+    #[must_use]
+    pub fn anchored(&self) -> Self {
+        let dirs = NodeDirs::anchored(&self.data_dir);
+        Self { data_dir: dirs.root.clone(), anchored: Some(dirs), ..self.clone() }
     }
 }
 

@@ -49,6 +49,10 @@ impl SharedStatus {
         self.fed
             .lock()
             .retain(|name| name.upgrade().map(|it| status.feeds.push(it.to_string())).is_some());
+        let archive_alarm = status.archive.iter_mut().flat_map(|it| &mut it.alarm);
+        for text in status.warnings.iter_mut().chain(&mut status.waiting).chain(archive_alarm) {
+            *text = tidemark_disk::with_names(text).into_owned();
+        }
         self.cluster_id.store(status.cluster_id, Relaxed);
         self.member_id.store(status.member_id, Relaxed);
         self.term.store(status.term, Relaxed);
