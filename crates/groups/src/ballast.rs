@@ -1,11 +1,16 @@
-//! Holds the space of one segment for each of the two logs, so that a full disk can be opened and trimmed.
+//! Holds the space with which a full disk can be opened and trimmed.
 //!
-//! A plain log needs no space for either. Here both write records. So an open that finds the disk full moves each
-//! *ballast* into its log as the next segment, and no other program gets a chance to take that space. The groups may then
-//! append no entries until both ballasts are back, since those would use up the room for the trim.
+//! A plain log needs no space for either. Here both write records. So an open that finds the disk full gives up the *ballast*:
+//!
+//! | File | Its size | What the open does with it |
+//! |---|---|---|
+//! | `stream.ballast`, `votes.ballast` | A segment of that log | Makes it the next segment, so that no other program can take the space |
+//! | `spare.ballast` | A segment, and several copies of all summaries | Deletes it, so that large headers fit, and a whole segment can be carried |
+//!
+//! The groups may then append no entries until the ballast is back, since those would use up the room for the trim.
 
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tidemark_log::disk::OpenMode;
 use tidemark_log::{Disk, Found};
@@ -14,12 +19,16 @@ use crate::Config;
 
 /// A disk is full if it has less free than this, and less than four segments.
 const MARGIN_BYTES_MAX: u64 = 8 << 20;
+/// An open writes all headers to the vote log. Opening the groups writes them to both logs, and each may then write them all anew.
+const COPIES_AT_AN_OPEN: u64 = 5;
 
 /// What is known of the room on the disk.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Room {
     pub has_ballast: bool,
     pub host_is_short: bool,
+    /// The size of all summaries up to which the ballast need not grow.
+    pub summary_bytes: u64,
 }
 
 impl Room {
@@ -29,49 +38,117 @@ impl Room {
     }
 }
 
-#[derive(Debug)]
-pub(crate) struct Ballast {
-    path: PathBuf,
-    len: u64,
+pub(crate) struct Ballast<'a> {
+    disk: &'a dyn Disk,
+    dir: &'a Path,
+    /// The stream's, the vote log's and the spare one, each with its least size.
+    files: [(PathBuf, u64); 3],
     margin_bytes: u64,
 }
 
-impl Ballast {
-    /// That of the stream, and that of the vote log.
-    pub fn both(config: &Config) -> [Self; 2] {
+impl<'a> Ballast<'a> {
+    pub fn of(disk: &'a dyn Disk, config: &'a Config) -> Self {
+        let dir = &config.log.dir;
+        let [stream, votes] = [config.of_stream(), config.of_votes()]
+            .map(|log| (log.dir.with_extension("ballast"), log.file_len()));
+        let spare = (dir.join("spare.ballast"), stream.1);
         let margin_bytes = (4 * config.log.segment_size).min(MARGIN_BYTES_MAX);
-        [config.of_stream(), config.of_votes()].map(|log| Self {
-            path: log.dir.with_extension("ballast"),
-            len: log.file_len(),
-            margin_bytes,
-        })
+        Self { disk, dir, files: [stream, votes, spare], margin_bytes }
     }
 
-    /// Gives it to the log that is about to be opened, if the disk is full.
-    pub fn give_if_full(&self, disk: &dyn Disk, log: &mut Found) {
-        if disk.stat(&self.path).is_ok_and(|it| it.len > 0) && !self.refill(disk) {
-            log.donate_file(self.path.clone());
+    /// Whether the disk is too full for an open. If so, this frees the spare file.
+    pub fn begin_open(&self) -> bool {
+        let (spare, len_min) = &self.files[2];
+        let is_full = !self.leaves_room(self.len_of(spare).saturating_sub(*len_min));
+        if is_full {
+            _ = self.disk.remove_file(spare);
+        }
+        is_full
+    }
+
+    pub fn give_to_stream(&self, log: &mut Found) {
+        self.give(&self.files[0].0, log);
+    }
+
+    pub fn give_to_votes(&self, log: &mut Found) {
+        self.give(&self.files[1].0, log);
+    }
+
+    fn give(&self, path: &Path, log: &mut Found) {
+        if self.len_of(path) > 0 {
+            log.donate_file(path.to_owned());
         }
     }
 
-    /// Makes it whole, unless the disk would then be full. Returns `false` in that case.
+    /// Makes all of it whole, unless the disk would then be full. Returns `false` in that case.
     ///
     /// Any other failure, such as a file system that cannot reserve space, only leaves the log without a ballast.
-    pub fn refill(&self, disk: &dyn Disk) -> bool {
-        let refill = || -> io::Result<()> {
-            let file = disk.open(&self.path, OpenMode::Create)?;
-            let (len, with_margin) = (file.stat()?.len, self.len + self.margin_bytes);
-            if file.free_bytes().is_some_and(|free| len + free < with_margin) {
+    pub fn refill(&self) -> bool {
+        let missing = self.files.iter().map(|(path, len)| len.saturating_sub(self.len_of(path)));
+        self.leaves_room(missing.sum())
+            && !self.files.iter().any(|(path, len)| is_full(&self.extend(path, *len)))
+    }
+
+    /// Has the spare file grow for summaries of this size and a quarter more, if the disk has room for twice that. Returns
+    /// the size of the summaries at which to call this again.
+    pub fn grow_for(&self, summary_bytes: u64) -> u64 {
+        let (path, len_min) = &self.files[2];
+        // Small summaries fit into the segments that the open is given.
+        let covered = summary_bytes + summary_bytes / 4;
+        let given = self.files[1].1 / COPIES_AT_AN_OPEN;
+        if covered <= given {
+            return given;
+        }
+        let len = len_min + COPIES_AT_AN_OPEN * covered;
+        if self.leaves_room(2 * len.saturating_sub(self.len_of(path))) {
+            _ = self.extend(path, len);
+        }
+        covered
+    }
+
+    /// Whether so many `bytes` can be written, and leave room to open a log with these summaries and to trim it. The log has
+    /// `reserved` some already.
+    pub fn leaves_room_for_a_trim(&self, bytes: u64, reserved: u64, summary_bytes: u64) -> bool {
+        let for_trim =
+            COPIES_AT_AN_OPEN * summary_bytes + self.margin_bytes.min(self.files[0].1 / 4);
+        self.has_free((bytes + for_trim).saturating_sub(reserved))
+    }
+
+    /// Whether the disk would not be full after so many more bytes.
+    fn leaves_room(&self, bytes: u64) -> bool {
+        self.has_free(bytes + self.margin_bytes)
+    }
+
+    fn has_free(&self, wanted: u64) -> bool {
+        let trial = || -> io::Result<()> {
+            let file = self.disk.open(&self.files[2].0, OpenMode::Create)?;
+            if file.free_bytes().is_some_and(|free| free < wanted) {
                 return Err(ErrorKind::StorageFull.into());
             }
             // The free space says nothing of a quota.
-            let allocated = file.allocate(with_margin);
-            file.set_len(if allocated.is_ok() { self.len } else { len })?;
-            allocated?;
-            file.sync()?;
-            self.path.parent().map_or(Ok(()), |dir| disk.sync_dir(dir))
+            let len = file.stat()?.len;
+            let allocated = file.allocate(len + wanted);
+            file.set_len(len).and(allocated)
         };
-        !refill()
-            .is_err_and(|it| matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        wanted == 0 || !is_full(&trial())
     }
+
+    fn extend(&self, path: &Path, len: u64) -> io::Result<()> {
+        let file = self.disk.open(path, OpenMode::Create)?;
+        let former_len = file.stat()?.len;
+        // A copy of the file may have holes, so this also runs for one that is long enough.
+        file.allocate(len.max(former_len)).inspect_err(|_| _ = file.set_len(former_len))?;
+        file.sync()?;
+        self.disk.sync_dir(self.dir)
+    }
+
+    fn len_of(&self, path: &Path) -> u64 {
+        self.disk.stat(path).map_or(0, |it| it.len)
+    }
+}
+
+fn is_full(outcome: &io::Result<()>) -> bool {
+    outcome
+        .as_ref()
+        .is_err_and(|it| matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }

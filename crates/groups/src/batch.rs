@@ -5,7 +5,7 @@ use tidemark_log::{Entry, Error, Index, Meta, Position, Result, Terms};
 
 use crate::GroupId;
 use crate::change::{Change, States};
-use crate::places::{RECORD_OVERHEAD, RUN_BYTES_MAX};
+use crate::places::{RECORD_OVERHEAD, Sizes};
 
 /// The log's own limit, less the byte that some kinds need.
 const PAYLOAD_BYTES_MAX: usize = (1 << 30) - RECORD_OVERHEAD as usize - 1;
@@ -18,6 +18,8 @@ const PAYLOAD_BYTES_MAX: usize = (1 << 30) - RECORD_OVERHEAD as usize - 1;
 pub struct Batch {
     pub(crate) changes: Vec<(GroupId, Change)>,
     pub(crate) entries: Vec<Entry>,
+    /// Those of the last append.
+    pub(crate) sizes: Sizes,
 }
 
 impl Batch {
@@ -25,19 +27,23 @@ impl Batch {
     pub fn append(&mut self, group: GroupId, entries: Vec<Entry>) -> &mut Self {
         for entry in &entries {
             let size = record_bytes(entry);
-            match self.changes.last_mut() {
+            let run = match self.changes.last_mut() {
                 Some((id, Change::Append { first, count, bytes }))
                     if (*id, first.term) == (group, entry.term)
-                        && entry.index.0.checked_sub(first.index.0) == Some((*count).into())
-                        && u64::from(*bytes) + size <= RUN_BYTES_MAX =>
+                        && entry.index.0.checked_sub(first.index.0) == Some((*count).into()) =>
                 {
-                    *count += 1;
-                    *bytes += size as u32;
+                    Some((count, bytes))
                 }
-                _ => {
-                    let (first, bytes) = (entry.position(), size as u32);
-                    self.changes.push((group, Change::Append { first, count: 1, bytes }));
-                }
+                _ => None,
+            };
+            if self.sizes.joins(size, run.as_ref().map(|(count, bytes)| (**count, **bytes)))
+                && let Some((count, bytes)) = run
+            {
+                *count += 1;
+                *bytes += size as u32;
+            } else {
+                let (first, bytes) = (entry.position(), size as u32);
+                self.changes.push((group, Change::Append { first, count: 1, bytes }));
             }
         }
         if self.entries.is_empty() {

@@ -53,6 +53,19 @@ impl Header {
         self.cuts.push((stamp, from));
     }
 
+    /// Its copy for the vote log, whose group ends at `last`. Unless it has a mark, that says how far the group had come.
+    ///
+    /// The vote log does not wait for the stream. A host submits entry 10, and saves that it has caught up. The stream loses its
+    /// end before it has synced that entry. If the mark did not reach 10, the host would believe the save without the entry.
+    pub fn copy_at(&self, last: Index) -> Self {
+        Self { lost_through: self.lost_through.or(Some(last.0)), ..self.clone() }
+    }
+
+    /// Takes that index out of a copy. A true mark is stamped by a session in which the group has not been opened.
+    pub fn take_reached(&mut self) -> u64 {
+        self.lost_through.take_if(|_| self.opened_in == self.stamp.session).unwrap_or(0)
+    }
+
     pub fn encode(&self, to: &mut Vec<u8>) {
         put_stamp(to, self.stamp);
         to.number(self.opened_in);
@@ -128,6 +141,20 @@ impl GroupState {
             self.reset(later.stamp, later.base);
         }
         self.header = Header { base: self.terms.base(), ..later };
+    }
+
+    /// About how large its summary is.
+    pub fn summary_bytes(&self) -> u64 {
+        let parts = self.places.iter().len() + self.terms.ends().len() + self.header.cuts.len();
+        (32 + self.header.meta.host.len() + 10 * parts) as u64
+    }
+
+    /// The pages that a truncation may have cut into. Their sizes are only estimates.
+    pub fn cut_pages(&self) -> impl Iterator<Item = Extent> + use<> {
+        let first = self.places.page_at(self.header.base.index + 1);
+        let cut = self.header.cuts.last().and_then(|cut| cut.1.0.checked_sub(1));
+        let before_cut = cut.and_then(|index| self.places.page_at(Index(index)));
+        first.into_iter().chain(before_cut.filter(|it| Some(*it) != first))
     }
 
     pub fn verdict(&self) -> Option<Verdict> {

@@ -84,7 +84,8 @@ impl Groups {
 
     /// The first half of opening or creating a group. It reads no file, and fails if the group is open.
     ///
-    /// All that it finds is durable. So it waits for the disk if the group has been opened or created since the log was opened.
+    /// All that it finds is durable. So it waits for the disk if the group has been opened or created since the log was opened,
+    /// or may just have been removed.
     pub fn examine_group(&self, id: GroupId) -> Result<FoundGroup> {
         let mut state = self.shared.state.lock();
         if state.users.contains_key(&id) {
@@ -93,10 +94,13 @@ impl Groups {
         state.users.insert(id, User::default());
         let session = state.stream.session;
         let is_in_use = state.groups.get(&id).is_some_and(|it| it.header.opened_in == session);
+        let removal = (!state.groups.contains_key(&id)).then_some(state.last_removal);
         drop(state);
         let group = Group(GroupHandle { shared: self.shared.clone(), id });
         if is_in_use {
             self.flush().wait()?;
+        } else if let Some((ticket, copy_ticket)) = removal {
+            self.shared.wait_for(ticket, copy_ticket).wait()?;
         }
 
         let (state, now) = (self.shared.state.lock(), self.shared.disk.uptime());
@@ -270,8 +274,10 @@ impl FoundGroup {
 
     fn take(self, meta: Meta, wake: Option<Wake>) -> Result<Group> {
         let group = self.group;
+        // Whatever becomes durable from here on must wake the host, and that includes this change.
+        group.user(|user, _| user.wake = wake);
         group.change(if self.fresh { Change::Create(meta) } else { Change::Open(meta) })?;
-        group.user(|user, _| (user.is_open, user.wake) = (true, wake));
+        group.user(|user, _| user.is_open = true);
         Ok(group)
     }
 }
@@ -445,6 +451,11 @@ impl GroupHandle {
             self.shared.stream.on_durable(latest, move |_| wake());
         }
         is_full
+    }
+
+    /// Whether the log was opened on a full disk, and refuses appends with [`Error::Full`] until truncations have made room.
+    pub fn is_full(&self) -> bool {
+        !self.shared.state.lock().room.has_ballast
     }
 
     /// Says how far the host knows the group to be committed. That goes to the disk with the group's next operation.

@@ -13,6 +13,7 @@
 
 mod ballast;
 mod batch;
+mod carry;
 mod change;
 mod codec;
 mod config;

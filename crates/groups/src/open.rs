@@ -43,8 +43,8 @@ pub struct Found {
     pub copied: Option<Copied>,
     disk: Arc<dyn Disk>,
     config: Config,
-    stream: tidemark_log::Found,
-    /// It is missing if its own meta record is lost.
+    /// Each is missing if its own meta record is lost.
+    stream: Option<tidemark_log::Found>,
     votes: Option<tidemark_log::Found>,
     findings: Findings,
     /// It keeps both logs, and their ballast, in the directory that was examined.
@@ -117,10 +117,33 @@ impl Found {
             return Err(foreign(name));
         }
         let began_at = disk.uptime();
-        let stream = Log::examine(disk.clone(), config.of_stream())?;
-        let votes = match Log::examine(disk.clone(), config.of_votes()) {
-            Err(Error::MetaLost { .. }) => None,
-            found => Some(found?),
+        let examine = |config| match Log::examine(disk.clone(), config) {
+            Err(Error::MetaLost { .. }) => Ok(None),
+            found => found.map(Some),
+        };
+        let (stream, votes) = (examine(config.of_stream())?, examine(config.of_votes())?);
+        let Some(stream) = stream else {
+            // It is set aside, and the vote log then gives what it would if the stream were gone.
+            let votes = votes
+                .filter(has_every_header)
+                .ok_or_else(|| Error::MetaLost { dir: dir.clone() })?;
+            let findings = Findings {
+                log_id: disk.nonce(),
+                pending_loss: Some(UNBOUNDED),
+                ..Findings::default()
+            };
+            let (verdict, copied, votes) = (possibly_lost(None), votes.copied, Some(votes));
+            return Ok(Self {
+                fresh: false,
+                verdict,
+                copied,
+                disk,
+                config,
+                stream: None,
+                votes,
+                findings,
+                lock,
+            });
         };
         let findings = if stream.fresh {
             Some(Findings { log_id: disk.nonce(), ..Findings::default() })
@@ -159,13 +182,27 @@ impl Found {
         let copied_votes = votes.as_ref().filter(|_| has_lost).and_then(|it| it.copied);
         let signs = [stream.copied, copied_votes];
         let copied = signs.into_iter().flatten().max_by_key(|&it| it == Copied::RuntimeIsAhead);
-        Ok(Self { fresh, verdict, copied, disk, config, stream, votes, findings, lock })
+        Ok(Self {
+            fresh,
+            verdict,
+            copied,
+            disk,
+            config,
+            stream: Some(stream),
+            votes,
+            findings,
+            lock,
+        })
     }
 
     pub(crate) fn recover(self) -> Result<Opened> {
-        let Self { copied, disk, config, mut stream, votes, mut findings, lock, .. } = self;
-        let [stream_ballast, votes_ballast] = Ballast::both(&config);
-        stream_ballast.give_if_full(&*disk, &mut stream);
+        let Self { copied, disk, config, stream, votes, mut findings, lock, .. } = self;
+        let ballast = Ballast::of(&*disk, &config);
+        let is_full = ballast.begin_open();
+        let mut stream = found_or_new(stream, &disk, config.of_stream())?;
+        if is_full {
+            ballast.give_to_stream(&mut stream);
+        }
         let session = votes.iter().fold(stream.meta.term, |term, it| term.max(it.meta.term)).0 + 1;
         match copied {
             Some(Copied::OtherFiles) => findings.other_files_in = session,
@@ -176,13 +213,10 @@ impl Found {
         let listener = Arc::new(OnceLock::new());
         let stream_log =
             stream.accept(findings.encode(session), listen(&listener, progress.clone()))?;
-        let mut votes = if let Some(votes) = votes {
-            votes
-        } else {
-            Log::set_aside(disk.clone(), config.of_votes())?;
-            Log::examine(disk.clone(), config.of_votes())?
-        };
-        votes_ballast.give_if_full(&*disk, &mut votes);
+        let mut votes = found_or_new(votes, &disk, config.of_votes())?;
+        if is_full {
+            ballast.give_to_votes(&mut votes);
+        }
         let (has_headers, is_old) = (has_every_header(&votes), votes.copied.is_some());
         let has_headers = has_headers && (findings.pending_loss.is_some() || !is_old);
         let votes_log = votes
@@ -237,6 +271,19 @@ impl Found {
     }
 }
 
+/// A log that has lost its meta record is set aside, and begins anew.
+fn found_or_new(
+    found: Option<tidemark_log::Found>,
+    disk: &Arc<dyn Disk>,
+    config: tidemark_log::Config,
+) -> Result<tidemark_log::Found> {
+    if let Some(found) = found {
+        return Ok(found);
+    }
+    Log::set_aside(disk.clone(), config.clone())?;
+    Log::examine(disk.clone(), config)
+}
+
 /// The groups that the vote log has, each with its header and a correct prefix of its entries.
 fn restore(
     mut states: States,
@@ -251,13 +298,14 @@ fn restore(
         _ => return Ok(None),
     };
     let base = stream.terms().base().index;
-    let restored = headers.into_iter().map(|(id, header)| {
+    let restored = headers.into_iter().map(|(id, mut header)| {
+        let submitted = header.take_reached();
         let mut state = states.remove(&id).unwrap_or_default();
         let (last, unseen) = (state.terms.last().index, state.header.lost_through);
         state.restore(header);
         let unseen = unseen.max(state.header.lost_through).unwrap_or(0);
         let reached = last.max(state.terms.last().index).0.max(unseen);
-        state.header.lost_through = Some(reached.saturating_add(lost_entries));
+        state.header.lost_through = Some(reached.saturating_add(lost_entries).max(submitted));
         // Other entries will take the place of the lost ones, and a second loss must not bring those back.
         let end = state.first_missing(base).unwrap_or(state.terms.last().index + 1);
         state.truncate_suffix(stamp, end);

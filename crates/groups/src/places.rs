@@ -16,9 +16,33 @@ pub(crate) type Seq = Index;
 /// What the log adds to each record.
 pub(crate) const RECORD_OVERHEAD: u64 = 28;
 /// A run ends at this size, and a page at the next two. Carrying and reading work in such units.
-pub(crate) const RUN_BYTES_MAX: u64 = 1 << 20;
+const RUN_BYTES_MAX: u64 = 1 << 20;
 const PAGE_BYTES_MAX: u64 = 4 << 20;
 const PAGE_RUNS_MAX: usize = 1024;
+/// A part of a run counts as its share of the run's bytes. A run ends before that could be wrong by more than this.
+const SHARE_ERROR_MAX: u64 = 4 << 10;
+
+/// The smallest and the largest record of a run that is being made.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sizes {
+    min: u64,
+    max: u64,
+}
+
+impl Sizes {
+    /// Whether a record of this `size` joins the `run`, which has this count and these bytes. Otherwise it begins another.
+    ///
+    /// An entry of 1 MB and one of 200 B share a run, and the first is trimmed. The other would count as 500 KB, and raise the budget.
+    pub fn joins(&mut self, size: u64, run: Option<(u32, u32)>) -> bool {
+        let (min, max) = (self.min.min(size), self.max.max(size));
+        let joins = run.is_some_and(|(count, bytes)| {
+            u64::from(bytes) + size <= RUN_BYTES_MAX
+                && (max - min) * (u64::from(count) + 1) / 4 <= SHARE_ERROR_MAX
+        });
+        *self = if joins { Self { min, max } } else { Self { min: size, max: size } };
+        joins
+    }
+}
 
 /// Consecutive entries of a group: a run, or those of a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +100,7 @@ impl Places {
         self.oldest
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Extent> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Extent> + ExactSizeIterator {
         self.extents.iter()
     }
 
@@ -103,8 +127,23 @@ impl Places {
         *self = self.within(range).collect();
     }
 
-    /// Says that the entries of `runs`, which are in order and all in the group, have moved there.
-    pub fn relocate(&mut self, runs: &[Extent]) {
+    /// The page that has this entry, if one does.
+    pub fn page_at(&self, index: Index) -> Option<Extent> {
+        let extent = self.extents.get(self.extents.partition_point(|it| it.end() <= index))?;
+        extent.page().map(|_| *extent)
+    }
+
+    /// Replaces the estimate of an extent's size, unless the extent has changed.
+    pub fn correct_bytes(&mut self, extent: &Extent, bytes: u32) {
+        let at = self.extents.partition_point(|it| it.first < extent.first);
+        if let Some(own) = self.extents.get_mut(at).filter(|own| *own == extent) {
+            self.bytes = self.bytes - u64::from(own.bytes) + u64::from(bytes);
+            own.bytes = bytes;
+        }
+    }
+
+    /// Says that the entries of `runs`, which are in order and all in the group, have moved there. Returns the former places.
+    pub fn relocate(&mut self, runs: &[Extent]) -> Self {
         let (mut moved, mut next) = (Self::default(), Index(0));
         for run in runs {
             self.within(next..run.first).for_each(|it| moved.push(it));
@@ -113,13 +152,18 @@ impl Places {
         }
         self.within(next..Index(u64::MAX)).for_each(|it| moved.push(it));
         assert_eq!(moved.end(), self.end(), "a move neither adds nor removes an entry");
-        *self = moved;
+        std::mem::replace(self, moved)
     }
 
-    /// Moves each stretch of at least `runs_min` runs into pages. `store` gives a page its record.
-    pub fn page_out(&mut self, runs_min: usize, mut store: impl FnMut(Vec<u8>) -> Seq) {
+    /// Moves each stretch of at least `runs_min` runs into pages. `store` gives a page its record. Returns the former
+    /// places, unless they are the same.
+    pub fn page_out(
+        &mut self,
+        runs_min: usize,
+        mut store: impl FnMut(Vec<u8>) -> Seq,
+    ) -> Option<Self> {
         if self.extents.len() < runs_min {
-            return;
+            return None;
         }
         let mut paged = Self::default();
         let are_runs = |a: &Extent, b: &Extent| a.page().or(b.page()).is_none();
@@ -146,7 +190,7 @@ impl Places {
                 paged.push(Extent { first, count, bytes, oldest, page });
             }
         }
-        *self = paged;
+        Some(std::mem::replace(self, paged))
     }
 
     pub fn encode(&self, to: &mut Vec<u8>) {

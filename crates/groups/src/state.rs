@@ -16,7 +16,7 @@ use tidemark_log::{Disk, Entry, Error, Handle, Position, ReadAhead, Reader, Resu
 use crate::ballast::Room;
 use crate::batch::Batch;
 use crate::change::{Change, States};
-use crate::places::Seq;
+use crate::places::{Places, Seq};
 use crate::stream::{self, Progress, Stream};
 use crate::votes::Votes;
 use crate::wait::Wait;
@@ -51,6 +51,10 @@ pub(crate) struct State {
     pub rounds: Rounds,
     /// The groups whose base is higher than the vote log says.
     pub trimmed: BTreeSet<GroupId>,
+    /// The groups that have been truncated since their pages were last measured.
+    pub unmeasured: BTreeSet<GroupId>,
+    /// The tickets of the last removal of a group, in the stream and in the vote log.
+    pub last_removal: (Ticket, Ticket),
     /// Whether anything has changed since the last upkeep.
     pub needs_upkeep: bool,
     pub is_closing: bool,
@@ -93,6 +97,31 @@ impl Rounds {
     }
 }
 
+/// What some consecutive changes do to their group.
+#[expect(clippy::struct_excessive_bools, reason = "they may do any of these")]
+struct Touch {
+    id: GroupId,
+    needs_copy: bool,
+    appends: bool,
+    trims: bool,
+    cuts: bool,
+    removes: bool,
+}
+
+impl Touch {
+    fn of(changes: &[(GroupId, Change)]) -> Self {
+        let has = |test: fn(&Change) -> bool| changes.iter().any(|it| test(&it.1));
+        Self {
+            id: changes[0].0,
+            needs_copy: has(Change::needs_copy),
+            appends: has(|it| matches!(it, Change::Append { .. })),
+            trims: has(|it| matches!(it, Change::TruncatePrefix(_))),
+            cuts: has(|it| matches!(it, Change::TruncateSuffix(_))),
+            removes: has(|it| matches!(it, Change::Remove)),
+        }
+    }
+}
+
 impl Shared {
     /// Queues a batch, or refuses it and changes nothing.
     pub fn submit(&self, mut batch: Batch) -> Result<Ticket> {
@@ -120,32 +149,35 @@ impl Shared {
             }
         }
 
-        let mut wakes = Vec::<(Wake, bool)>::new();
-        let (mut copied, mut commits) = (BTreeSet::new(), Vec::new());
-        for changes in batch.changes.chunk_by(|a, b| a.0 == b.0) {
-            let id = changes[0].0;
-            let has = |test: fn(&Change) -> bool| changes.iter().any(|it| test(&it.1));
-            let needs_copy = has(Change::needs_copy);
-            if needs_copy {
-                copied.insert(id);
-            } else if has(|it| matches!(it, Change::TruncatePrefix(_))) {
-                state.trimmed.insert(id);
-            }
-            let Some(user) = state.users.get_mut(&id) else { continue };
-            user.has_room &= !has(|it| matches!(it, Change::Append { .. }));
-            wakes.extend(user.wake.clone().map(|wake| (wake, needs_copy)));
-            let commit = user.commit.take().filter(|_| state.groups.contains_key(&id));
-            commits.extend(commit.map(|commit| (id, Change::Commit(commit))));
-        }
-        if !commits.is_empty() {
-            batch.changes.splice(..0, commits);
-        }
-
+        // Nothing changes before the stream has taken the batch, since it may refuse it.
+        let touched: Vec<_> = batch.changes.chunk_by(|a, b| a.0 == b.0).map(Touch::of).collect();
+        let commit_of = |it: &Touch| {
+            let commit =
+                state.users.get(&it.id)?.commit.filter(|_| state.groups.contains_key(&it.id));
+            Some((it.id, Change::Commit(commit?)))
+        };
+        batch.changes.splice(..0, touched.iter().filter_map(commit_of));
         let mut control = state.stream.begin_control(batch.entries.len());
         batch.changes.iter().for_each(|(id, change)| change.encode(*id, &mut control));
         let mut next = state.stream.next;
         batch.entries.iter_mut().for_each(stream::make_record);
         let stamp = state.stream.append(batch.entries, control)?;
+
+        let (mut wakes, mut copied) = (Vec::<(Wake, bool)>::new(), BTreeSet::new());
+        for &Touch { id, needs_copy, appends, trims, cuts, .. } in &touched {
+            if needs_copy {
+                copied.insert(id);
+            } else if trims {
+                state.trimmed.insert(id);
+            }
+            if trims || cuts {
+                state.unmeasured.insert(id);
+            }
+            let Some(user) = state.users.get_mut(&id) else { continue };
+            user.has_room &= !appends;
+            user.commit = None;
+            wakes.extend(user.wake.clone().map(|wake| (wake, needs_copy)));
+        }
         for (id, change) in batch.changes {
             change.apply(id, &mut state.groups, stamp, &mut next);
         }
@@ -159,6 +191,9 @@ impl Shared {
                 user.copies.drain(..user.copies.partition_point(|copy| copy.1 <= copied_ticket));
                 user.copies.push_back((ticket, state.votes.ticket));
             }
+        }
+        if touched.iter().any(|it| it.removes) {
+            state.last_removal = (ticket, state.votes.ticket);
         }
         state.write_due_summaries(&self.config)?;
         if !std::mem::replace(&mut state.needs_upkeep, true) {
@@ -211,6 +246,8 @@ impl State {
     pub fn new(config: &Config, groups: States, stream: Stream, votes: Votes) -> Self {
         let (due_at, earlier_start) = (config.replay_bytes, stream.replay_from);
         Self {
+            unmeasured: groups.keys().copied().collect(),
+            last_removal: Default::default(),
             groups,
             users: HashMap::default(),
             stream,
@@ -239,7 +276,7 @@ impl State {
         let before = stream.bytes;
         loop {
             let rest = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-            let (mut records, mut summaries) = (Vec::new(), Vec::new());
+            let (mut records, mut summaries, mut former) = (Vec::new(), Vec::new(), Vec::new());
             let wanted = (overdue / ROUND_PACE).saturating_sub(stream.bytes - before);
             let mut is_complete = true;
             for (&id, group) in groups.range_mut(rest) {
@@ -247,17 +284,18 @@ impl State {
                     is_complete = false;
                     break;
                 }
-                group.places.page_out(config.page_runs_min(), |page| {
+                let unpaged = group.places.page_out(config.page_runs_min(), |page| {
                     records.push(Entry { payload: page.into(), ..Entry::default() });
                     stream.next + (records.len() as u64 - 1)
                 });
+                former.extend(unpaged.map(|places| (id, places)));
                 Change::encode_summary(id, group, &mut summaries);
                 after = Some(id);
             }
             rounds.current_bytes += summaries.len() as u64;
             let mut control = stream.begin_control(records.len());
             control.extend(summaries);
-            stream.append(records, control)?;
+            stream.append(records, control).inspect_err(|_| put_back(groups, former))?;
             if is_complete {
                 // Only a record behind the last summary may say so, since a crash can end the stream at any record.
                 rounds.earlier_start = std::mem::replace(&mut stream.replay_from, start);
@@ -272,6 +310,13 @@ impl State {
                 return Ok(());
             }
         }
+    }
+}
+
+/// Gives the groups their `former` places again, since the stream has refused the records that the new ones name.
+pub(crate) fn put_back(groups: &mut States, former: Vec<(GroupId, Places)>) {
+    for (id, places) in former {
+        groups.get_mut(&id).expect("the lock has been held").places = places;
     }
 }
 

@@ -88,21 +88,31 @@ impl Stream {
         control
     }
 
-    /// Appends a batch, and returns the stamp of its control record.
+    /// Appends a batch, and returns the stamp of its control record. A refusal changes nothing.
     pub fn append(&mut self, mut records: Vec<Entry>, control: Vec<u8>) -> Result<Stamp> {
         records.reserve_exact(1);
         records.push(Entry { kind: CONTROL, payload: control.into(), ..Entry::default() });
-        let ticket = Ticket(self.ticket.0 + 1);
+        let (ticket, recent_len) = (Ticket(self.ticket.0 + 1), self.recent.len());
+        let (mut next, mut bytes, mut kept_bytes) = (self.next, 0, 0);
         for record in &mut records {
-            (record.index, record.term) = (self.next, Term(self.replay_from.0));
-            self.next = self.next + 1;
-            self.bytes += record_bytes(record);
+            (record.index, record.term) = (next, Term(self.replay_from.0));
+            next = next + 1;
+            bytes += record_bytes(record);
             let kept = if record.kind == CONTROL { Bytes::new() } else { record.payload.clone() };
-            self.recent_bytes += weight(&kept);
+            kept_bytes += weight(&kept);
             self.recent.push_back((ticket, record.kind, kept));
         }
-        self.ticket = self.log.append(records)?;
+        self.ticket = self.log.append(records).inspect_err(|_| self.recent.truncate(recent_len))?;
         assert_eq!(self.ticket, ticket, "nothing else submits to the stream");
+        self.next = next;
+        self.bytes += bytes;
+        self.recent_bytes += kept_bytes;
+        self.evict();
+        Ok(Stamp { session: self.session, seq: self.next - 1 })
+    }
+
+    /// Forgets the written records that do not fit into the cache.
+    pub fn evict(&mut self) {
         let written = Ticket(self.progress.written.load(Ordering::Acquire));
         while self.recent_bytes > self.cache_bytes
             && self.recent.front().is_some_and(|record| record.0 <= written)
@@ -110,7 +120,15 @@ impl Stream {
         {
             self.recent_bytes -= weight(&payload);
         }
-        Ok(Stamp { session: self.session, seq: self.next - 1 })
+    }
+
+    /// As [`evict`](Self::evict), and it gives back the room that a burst of small records has taken.
+    pub fn shrink(&mut self) {
+        self.evict();
+        let usual = (self.cache_bytes / weight(&Bytes::new())) as usize;
+        if self.recent.capacity() / 2 > usual.max(self.recent.len()) {
+            self.recent.shrink_to_fit();
+        }
     }
 
     /// Saves the stream's own meta record, behind all that has been appended.

@@ -72,7 +72,9 @@ impl Votes {
             let state = states.get(&id);
             record.number(id);
             record.number(state.is_some().into());
-            state.inspect(|state| state.header.encode(&mut record));
+            state.inspect(|state| {
+                state.header.copy_at(state.terms.last().index).encode(&mut record);
+            });
         }
         self.copy_from = copy_from;
         Ok(bytes + self.append(record)?)

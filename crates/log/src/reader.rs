@@ -130,6 +130,17 @@ impl Reader {
         last_removed.map_or(catalog.terms.base().index, |at| catalog.sealed[at].last)
     }
 
+    /// The entry after which the log must begin, so that its sealed segments have at most `bytes_max`. It reads no file.
+    pub fn base_within(&self, bytes_max: u64) -> Index {
+        let (catalog, mut bytes) = (self.source.catalog.lock(), 0);
+        let mut newest_first = catalog.sealed.iter().rev();
+        let first_beyond = newest_first.find(|segment| {
+            bytes += segment.end;
+            bytes > bytes_max
+        });
+        first_beyond.map_or(catalog.terms.base().index, |segment| segment.last)
+    }
+
     /// The term at `index`, from the base to the last written entry. It reads no file.
     pub fn term(&self, index: Index) -> Option<Term> {
         self.source.catalog.lock().terms.term(index)

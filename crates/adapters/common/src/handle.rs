@@ -57,7 +57,7 @@ impl Handle {
     }
 
     pub fn is_stalled(&self) -> bool {
-        on_either!(self, log => log.is_stalled())
+        on_either!(self, log => log.is_stalled()) || self.is_full()
     }
 
     pub fn stats(&self) -> Stats {
@@ -70,6 +70,11 @@ impl Handle {
             Kind::Own(log) => log.sync().map(drop),
             Kind::Shared(group) => group.flush_commit(),
         }
+    }
+
+    /// Whether the log takes no entries until it has been trimmed. The member must then go on applying those that it has.
+    pub fn is_full(&self) -> bool {
+        matches!(&self.0, Kind::Shared(group) if group.is_full())
     }
 
     /// Whether the queue is full. The member is then woken when it has moved.

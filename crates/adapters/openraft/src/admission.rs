@@ -183,6 +183,10 @@ impl<C: RaftTypeConfig> Admission<C> {
             })
     }
 
+    pub fn is_log_full(&self) -> bool {
+        self.log.is_full()
+    }
+
     /// Whether to hear a leader that has committed `commit`, and has these `entries`.
     pub fn admits_leader(
         &mut self,

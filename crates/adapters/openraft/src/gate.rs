@@ -90,6 +90,8 @@ impl<C: RaftTypeConfig> Gate<C> {
     }
 
     /// Whether to pass an append on.
+    ///
+    /// A full log would refuse entries, and so stop the member before it could apply and purge what it has.
     pub fn admits_append(&self, request: &AppendEntriesRequest<C>) -> bool {
         let ids = request
             .prev_log_id
@@ -97,7 +99,9 @@ impl<C: RaftTypeConfig> Gate<C> {
             .cloned()
             .chain(request.entries.iter().map(RaftEntry::log_id));
         let entries = ids.map(|id| pair::<C>(&id));
-        self.lock().admits_leader(&request.vote, request.leader_commit.as_ref(), entries)
+        let mut admission = self.lock();
+        admission.admits_leader(&request.vote, request.leader_commit.as_ref(), entries)
+            && (request.entries.is_empty() || !admission.is_log_full())
     }
 
     /// Whether to install a snapshot. `ask` is as for [`run`](Self::run), and fetches the history of its sender.

@@ -393,8 +393,13 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
     }
 
     /// `Raft::new` calls this, so a host without a gate fails at its first start and not after a reboot.
+    ///
+    /// Only a member with a full log applies entries before a leader has called. It must purge before it can follow one.
     async fn read_committed(&mut self) -> io::Result<Option<LogIdOf<C>>> {
-        self.gate.lock().check_attended().map(|()| None)
+        let admission = self.gate.lock();
+        admission.check_attended()?;
+        let Stored { committed, durable, .. } = &admission.stored;
+        Ok(committed.clone().filter(|_| committed <= durable && admission.is_log_full()))
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<C>) -> io::Result<()>
@@ -415,8 +420,9 @@ impl<C: RaftTypeConfig> RaftLogStorage<C> for LogStore<C> {
             self.log.reset(place(first.index.0 - 2)).map_err(io::Error::other)?;
         }
         self.log.handle().room().await.map_err(io::Error::other)?;
-        last_id.as_ref().inspect(|id| self.note_reached(id));
         let ticket = self.log.append(encoded).map_err(io::Error::other)?;
+        // A log that has refused the entries may still take a save, which must not end the doubt.
+        last_id.as_ref().inspect(|id| self.note_reached(id));
         self.gate.lock().stored.note_appended(pairs);
         let (gate, durable) = (self.gate.clone(), last_id.clone());
         let complete = move |outcome: tidemark_log::Result<()>| {

@@ -302,6 +302,8 @@ impl Node {
                 self.raw.step(append)?;
                 message.commit = last;
             }
+            // The log would refuse them, and so stop the member before it could apply and trim what it has.
+            MessageType::MsgAppend if self.store().is_full() => message.entries.clear(),
             MessageType::MsgAppendResponse if message.reject => self.rewind(&message),
             _ => {}
         }
@@ -491,7 +493,12 @@ impl Node {
         let is_near = self.is_cheap_to_read(log.applied, log.committed);
         let is_sure =
             self.doubt().is_none() && matches!(self.awaited(), None | Some(Awaited::Voters));
-        is_sure && self.raft.promotable() && has_snapshot && is_persisted && is_near
+        is_sure
+            && self.raft.promotable()
+            && has_snapshot
+            && is_persisted
+            && is_near
+            && !self.store().is_full()
     }
 
     /// Whether the entries behind `after`, up to `through`, are in memory.

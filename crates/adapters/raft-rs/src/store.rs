@@ -75,6 +75,10 @@ impl Store {
         self.log.handle().is_backlogged()
     }
 
+    pub(crate) fn is_full(&self) -> bool {
+        self.log.handle().is_full()
+    }
+
     /// The last entry that has been submitted.
     pub(crate) fn last(&self) -> Position {
         self.log.view().last()

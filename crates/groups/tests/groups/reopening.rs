@@ -221,3 +221,79 @@ fn a_full_disk_refuses_entries_until_a_trim_has_made_room_and_does_so_each_time(
         last += 1;
     }
 }
+
+/// The stream is quicker than the vote log, so the append's own wake comes while the open is not yet durable.
+#[test]
+fn group_is_woken_when_its_open_becomes_durable_after_its_first_append() {
+    let (log, gate) = open_gated(VOTES, rig::config());
+    let other = group(&log, 2);
+    log.flush().wait().unwrap();
+    let (closed, (wake, woken)) = (gate.lock().unwrap(), mpsc::channel());
+    let found = log.examine_group(1).unwrap();
+    let group = found.accept(vote(1, 1), move || _ = wake.send(())).unwrap();
+    let ticket = append(&group, 1, 10);
+    // A later ticket's callbacks run after those of the append.
+    other.durable(append(&other, 1, 10)).wait().unwrap();
+    woken.try_iter().count();
+    drop(closed);
+    woken.recv_timeout(MINUTE).expect("no wake follows");
+    assert!(group.durable_ticket().unwrap() >= ticket);
+}
+
+#[test]
+fn removed_group_counts_as_fresh_only_once_that_is_durable() {
+    let disk = machine(1);
+    let log = open(&disk);
+    for id in 1..=20 {
+        let removed = group(&log, id);
+        log.flush().wait().unwrap();
+        removed.remove().unwrap();
+        assert!(log.examine_group(id).unwrap().fresh);
+        let after = disk.fork();
+        after.set_forgetting(true);
+        after.power_loss();
+        assert_eq!(open(&after).ids(), []);
+    }
+}
+
+#[test]
+fn votes_outlast_the_streams_meta_records() {
+    let disk = machine(1);
+    let log = open(&disk);
+    group(&log, 1).save(vote(3, 2)).unwrap();
+    drop(log);
+    for name in ["meta.a", "meta.b"] {
+        disk.delete(&std::path::Path::new(STREAM).join(name)).unwrap();
+    }
+    for _ in 0..2 {
+        let found = open(&disk).examine_group(1).unwrap();
+        assert!(found.meta == vote(3, 2) && matches!(found.verdict, Verdict::PossiblyLost { .. }));
+    }
+}
+
+#[test]
+fn mark_covers_the_entries_before_a_save_that_has_reached_only_the_vote_log() {
+    let disk = machine(1);
+    let (log, gate) = open_gated_on(&disk, STREAM, rig::config());
+    let group = group(&log, 1);
+    group.durable(append(&group, 1, 10)).wait().unwrap();
+    log.tidy().unwrap();
+    let (closed, synced) = (gate.lock().unwrap(), log.stats().votes.sync_entries.count);
+    append(&group, 9, 10);
+    group.save(vote(1, 3)).unwrap();
+    while log.stats().votes.sync_entries.count == synced {
+        std::thread::yield_now();
+    }
+    let after = disk.fork();
+    drop(closed);
+    after.crash();
+    let tail = rig::segments(&after, STREAM).into_iter().next().unwrap();
+    after.truncate(&tail, 12 << 10).unwrap();
+
+    let found = open(&after).examine_group(1).unwrap();
+    assert!(found.meta == vote(1, 3) && found.terms.last().index < Index(10));
+    let Verdict::PossiblyLost { exact_mark: Some(mark), .. } = found.verdict else {
+        panic!("{found:?}")
+    };
+    assert_eq!(mark.index, Index(10));
+}

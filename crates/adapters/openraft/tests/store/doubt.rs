@@ -129,3 +129,22 @@ async fn host_without_a_gate_fails_at_its_first_start() {
     let refusal = raft.map(drop).unwrap_err().to_string();
     assert!(refusal.contains("Gate::settings"), "{refusal}");
 }
+
+/// Such a log still takes saves.
+#[tokio::test]
+async fn doubt_outlasts_an_append_that_a_full_shared_log_refuses() {
+    crate::place::SHARES_LOG.set(true);
+    let disk = killed_disk().await;
+    let tail = Log::inspect(Arc::new(disk.clone()), crate::place::entries_dir()).unwrap().tail;
+    disk.truncate(&tail.unwrap().path, 12 << 10).unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + (32 << 10)));
+    let (mut store, doubt) = open_in_doubt(&disk);
+    assert!(store.health().is_stalled());
+    let next = store.get_log_state().await.unwrap().last_log_id.map_or(0, |it| it.index + 1);
+    store.blocking_append((next..50).map(|index| entry(2, index))).await.unwrap_err();
+    store.save_vote(&Vote::new_committed(1, 1)).await.unwrap();
+    assert!(!doubt.is_over());
+    drop(store);
+    disk.set_capacity(None);
+    open_in_doubt(&disk);
+}

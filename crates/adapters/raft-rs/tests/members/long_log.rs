@@ -136,3 +136,28 @@ fn members_take_an_entry_that_is_larger_than_their_segments() {
     cluster.assert_nothing_is_lost();
     assert_eq!(cluster.members[2].state.len(), 156_404);
 }
+
+#[test]
+fn member_with_a_full_shared_log_applies_what_it_has_and_follows_once_there_is_room() {
+    crate::place::SHARES_LOG.set(true);
+    let mut cluster = crate::cluster::Cluster::new(1);
+    let leader = cluster.wait().unwrap();
+    let (full, mut state) = ((leader + 1) % 3, Vec::new());
+    let mut write = |cluster: &mut crate::cluster::Cluster, data: &[u8]| {
+        cluster.node(leader).raw_mut().propose(Vec::new(), data.to_vec()).unwrap();
+        assert_eq!(cluster.wait(), Some(leader));
+        state.extend(data);
+        state.clone()
+    };
+    let old = write(&mut cluster, b"old");
+    cluster.restart(full, Start::Restart, |it| it.set_capacity(Some(it.used_bytes() + (32 << 10))));
+    let new = write(&mut cluster, b"new");
+    assert_eq!(cluster.members[full].state, old);
+
+    cluster.members[full].disk.set_capacity(None);
+    while cluster.node(full).store().is_stalled() {
+        std::thread::yield_now();
+    }
+    cluster.wait();
+    assert_eq!(cluster.members[full].state, new);
+}

@@ -5,8 +5,9 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use tidemark_log::disk::{File, Lock, OpenMode, Stat};
@@ -15,8 +16,8 @@ use tidemark_log_raft_rs::Awaited;
 
 use crate::{number, setting};
 
-/// The log renews its lease once a second.
-const RENEWAL_WAIT: Duration = Duration::from_millis(1500);
+/// The threads that renew a lease, each once a second, and have read the clock since its last leap.
+static RENEWERS: Mutex<Vec<ThreadId>> = Mutex::new(Vec::new());
 
 #[derive(Debug)]
 pub struct Clock(AtomicU64);
@@ -31,8 +32,13 @@ impl Clock {
         let (Some(Awaited::Lease { left }), Some(path), 0) = (awaited, setting("clock"), number("patient", 0)) else { return Ok(()) };
         // One leap would be a freeze, which stops the log. So it gets the time to renew its lease in between.
         let seconds = left.as_secs() + 1;
+        let mut renewers = RENEWERS.lock().unwrap();
+        renewers.clear();
         self.0.fetch_add(seconds / 2, Ordering::SeqCst);
-        std::thread::sleep(RENEWAL_WAIT);
+        drop(renewers);
+        while RENEWERS.lock().unwrap().len() < 1 + number("shared", 0) as usize {
+            thread::sleep(Duration::from_millis(10));
+        }
         self.0.fetch_add(seconds - seconds / 2, Ordering::SeqCst);
         std::fs::write(path, self.0.load(Ordering::SeqCst).to_string())
     }
@@ -46,6 +52,10 @@ macro_rules! as_the_real_disk {
 
 impl Disk for Clock {
     fn uptime(&self) -> Duration {
+        let (mut renewers, own) = (RENEWERS.lock().unwrap(), thread::current());
+        if own.name() == Some("log-syncer") && !renewers.contains(&own.id()) {
+            renewers.push(own.id());
+        }
         RealDisk.uptime() + Duration::from_secs(self.0.load(Ordering::SeqCst))
     }
 
