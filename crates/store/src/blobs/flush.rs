@@ -1,6 +1,7 @@
 //! Moves blobs from memory to blob files, by sharing a segment of the log or else by copying them.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
@@ -25,6 +26,7 @@ pub(super) struct BlobFlusher {
     catalog: Arc<BlobCatalog>,
     /// The thread that flushes holds this lock, and takes it before any lock of the catalog.
     cached: Mutex<NewestFiles>,
+    is_sharing_refused: AtomicBool,
 }
 
 /// The next entries to flush.
@@ -36,7 +38,12 @@ struct Flush {
 
 impl BlobFlusher {
     pub fn new(catalog: Arc<BlobCatalog>) -> Self {
-        Self { catalog, cached: Mutex::default() }
+        Self { catalog, cached: Mutex::default(), is_sharing_refused: false.into() }
+    }
+
+    /// Whether the last segment that it wanted to share had to be copied.
+    pub fn is_sharing_refused(&self) -> bool {
+        self.is_sharing_refused.load(Relaxed)
     }
 
     /// Whether [`Self::flush_due`] has work to do among the entries up to `limit`.
@@ -133,9 +140,9 @@ impl BlobFlusher {
         let log = context.log.get().expect("the segment came from the log");
         let number = self.catalog.take_number();
         let path = self.catalog.path().join(file_name(number, VALUES));
-        let Some(shared) = segment::share(disk, log, segment, &path, blobs)? else {
-            return Ok(None);
-        };
+        let shared = segment::share(disk, log, segment, &path, blobs)?;
+        self.is_sharing_refused.store(shared.is_none(), Relaxed);
+        let Some(shared) = shared else { return Ok(None) };
 
         let pace = |bytes| self.pace(bytes);
         let mut writer = self.writer(number, &pace)?;

@@ -420,6 +420,11 @@ impl BlobStore {
         self.catalog.context()
     }
 
+    /// Whether its flushes have to copy values that are in sealed segments of the log.
+    pub fn copies_values(&self) -> bool {
+        self.flusher.is_sharing_refused()
+    }
+
     /// The memory that the buffers take.
     pub fn buffered_bytes(&self) -> u64 {
         self.catalog.buffered_bytes() as u64

@@ -34,6 +34,8 @@ pub struct StoreStats {
     /// The blobs that a snapshot would have to copy now. It is lowest just after the log has sealed
     /// a segment.
     pub buffered_blob_bytes: u64,
+    /// Whether even the blobs of sealed segments are copied, as where those cannot be linked.
+    pub copies_values: bool,
     /// The blobs that were replaced since the last snapshot. They stay on disk until the next one.
     pub replaced_bytes: u64,
     /// The free space that a snapshot would need now.
@@ -85,6 +87,7 @@ impl StoreStats {
             collection_debt_bytes: blobs.collection_debt_bytes(),
             compacted_bytes: rocks.compacted_bytes(),
             buffered_blob_bytes: backlog.buffered_bytes,
+            copies_values: blobs.copies_values(),
             replaced_bytes: blobs.replaced_bytes(),
             snapshot_space_bytes: backlog.buffered_bytes + rocks.unflushed_bytes(),
             memtable_filling: active_bytes > config.memtable_bytes() as u64 / 2,

@@ -54,6 +54,7 @@ fn the_values_of_sealed_segments_are_not_written_again_and_outlive_the_log() {
     let (log, store) = node(dir.path(), &model.log, &model.log);
     let files = blob_files(dir.path());
     assert!(bytes(&files, 2) > 2 * bytes(&files, 1), "{files:?}");
+    assert!(!store.stats().copies_values);
     assert_eq!(model.assert_prefix(&store), 1500);
 
     drop((log, store));
@@ -93,7 +94,9 @@ fn the_values_of_a_log_on_another_file_system_are_copied() {
     let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
     std::os::unix::fs::symlink(elsewhere.path(), dir.path().join("state")).unwrap();
     model.fill(&mut Rng::with_seed(8), 1500);
-    drop(node(dir.path(), &model.log, &model.log));
+    let (log, store) = node(dir.path(), &model.log, &model.log);
+    assert!(store.stats().copies_values, "the disk's account must know");
+    drop((log, store));
     assert_eq!(verify_state(elsewhere.path(), |_| {}), Ok(model.state.progress()));
     assert_eq!(model.assert_prefix(&open(elsewhere.path())), 1500);
 }

@@ -329,7 +329,9 @@ impl Worker {
             Budget::new(config.disk_reserve_bytes, config.segment_bytes, disk.size_bytes)
                 .with_compaction(stats.compaction_space_bytes.max(stats.deletion_space_bytes))
         };
-        let unwritten_bytes = if self.has_two_disks { stats.snapshot_space_bytes } else { 0 };
+        // One disk may refuse links too, or be mounted twice.
+        let copies_values = self.has_two_disks || stats.copies_values;
+        let unwritten_bytes = if copies_values { stats.snapshot_space_bytes } else { 0 };
         let disks = log_disk.into_iter().chain(state_disk.map(|it| it.after(unwritten_bytes)));
         let Some(disk) = fullest(disks, budget_of) else { return };
         let (free_bytes, budget) = (disk.free_bytes, budget_of(disk));
@@ -365,9 +367,8 @@ impl Worker {
             // Under a quota, `statvfs` may not show what that has freed.
             self.tried_at = None;
         }
-        // A state with a disk of its own copies what the log takes, so that disk sets the pace. It stops no delete.
-        let pace_bytes =
-            if self.has_two_disks { free_bytes.max(2 * WORKING_BYTES) } else { u64::MAX };
+        // If the state copies what the log takes, its disk sets the pace. That stops no delete.
+        let pace_bytes = if copies_values { free_bytes.max(2 * WORKING_BYTES) } else { u64::MAX };
 
         let was_short = Instant::now() < self.short_until;
         if space != Space::Ample {
@@ -412,7 +413,7 @@ impl Worker {
         if let Some(log) = self.log.upgrade() {
             log.limit_segment_growth(for_log.segment_bytes_max());
             log.limit_reserved_segments(
-                !self.has_two_disks && account.needs_sealed_segment(stats.buffered_blob_bytes),
+                !copies_values && account.needs_sealed_segment(stats.buffered_blob_bytes),
             );
         }
         if space != before {
@@ -486,7 +487,7 @@ struct Disk {
 impl Disk {
     /// The disk as it will be once the state has written what it holds in memory.
     ///
-    /// A state with a disk of its own holds up to a segment of values, and then writes them all at once.
+    /// A state that copies its values holds a segment of them or more, and then writes them all at once.
     /// If they counted only from then on, they could take the whole reserve before any put was refused.
     fn after(self, unwritten_bytes: u64) -> Self {
         Self { free_bytes: self.free_bytes.saturating_sub(unwritten_bytes), ..self }
