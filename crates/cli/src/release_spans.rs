@@ -33,7 +33,7 @@ pub fn run(args: &Args) -> Result<()> {
         ensure!(
             args.confirm || quarantine.is_empty(),
             "nothing has been changed. The cluster refuses {quarantine}. Check that against your own \
-             records: put those keys and grant those leases again, and repeat any recent change of users. \
+             records: put those keys and grant those leases again, and repeat any recent change of users or standbys. \
              Then run this with --confirm"
         );
         outln!("No span of keys, no lease and no user is refused now.");

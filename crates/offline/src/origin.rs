@@ -39,6 +39,8 @@ pub(super) struct OwnCluster {
     is_seed_of_a_rescue: bool,
     /// The digest of the missing spans that it was made a seed with, if it says.
     accepted_spans: Option<u64>,
+    /// Whether it is a standby whose log opens. That log has no identity, and has lost none.
+    pub has_standbys_log: bool,
 }
 
 /// What one membership says of the state in which it was found.
@@ -61,6 +63,7 @@ impl OwnCluster {
             seeded: identity.membership.seeded.or(of_seed),
             is_seed_of_a_rescue: seed.is_some_and(|it| it.first_lost == Index(1)),
             accepted_spans: seed.and_then(|it| it.spans_digest),
+            has_standbys_log: false,
         }
     }
 
@@ -77,6 +80,11 @@ impl OwnCluster {
     /// Whether this may be a membership of the node's cluster.
     pub fn includes(&self, membership: &Membership) -> bool {
         !self.is_known() || membership.cluster_id().is_some_and(|id| self.ids.contains(&id))
+    }
+
+    /// Whether the log may make up for damage to the state. One that has lost its identity will be moved.
+    pub fn has_log_in_place(&self) -> bool {
+        self.is_known() || self.has_standbys_log
     }
 
     /// Whether an earlier rescue may have left missing spans besides those that the state now `shows`.

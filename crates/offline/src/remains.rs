@@ -109,10 +109,9 @@ impl Remains {
     ) -> Result<Self, NodeError> {
         let [live, damaged] = ReadableState::databases_in(state_dir)?;
         let has_live = live.is_some();
-        // The log makes up for damage only if it has an identity, since otherwise it will be moved.
         let readers = log.map(|log| log.reader.clone()).into_iter();
         let readers = readers.chain(emptied.iter().map(|log| log.reader.bulk()));
-        let readers: Vec<_> = readers.filter(|_| cluster.is_known()).collect();
+        let readers: Vec<_> = readers.filter(|_| cluster.has_log_in_place()).collect();
         let (mut candidates, mut faults, mut foreign) = (Vec::new(), Vec::new(), None);
         for (path, is_live) in [(live, true), (damaged, false)] {
             let Some(path) = path else { continue };
@@ -137,7 +136,7 @@ impl Remains {
             }
             state.supply_from_kept(
                 state_dir,
-                log.map(|log| log.reader).filter(|_| cluster.is_known()),
+                log.map(|log| log.reader).filter(|_| cluster.has_log_in_place()),
             )?;
             faults.extend_from_slice(state.faults());
             let is_usable_as_it_is =
@@ -452,7 +451,8 @@ impl Remains {
     pub fn quarantine(&self) -> Quarantine {
         let of_state = self.state.as_ref().map(ReadableState::added_quarantine).unwrap_or_default();
         let has_users = self.policy.has_users_besides_root() && !self.loses_users();
-        self.policy.quarantine().union(&of_state).union(&self.ended_leases).with_users(has_users)
+        let quarantine = self.policy.quarantine().union(&of_state).union(&self.ended_leases);
+        quarantine.with_users(has_users).with_standbys(self.policy.has_standbys())
     }
 
     /// Makes all that is kept the state in `state_dir`, and sets aside what that replaces. `log` is the one that

@@ -22,7 +22,9 @@ use tidemark_replica::{Membership, Seed};
 use tidemark_server::config::{ARCHIVE_WORK, Config, SNAPSHOT_WORK};
 use tidemark_server::formats::{self, Entries};
 pub use tidemark_server::seed::{CheckBase, Step};
-use tidemark_server::seed::{LogFiles, MARKER, clock, fill_state, identity_in, refused};
+use tidemark_server::seed::{
+    LogFiles, MARKER, clock, fill_state, forget_standby, identity_in, refused,
+};
 use tidemark_server::{DirectoryLock, NodeError};
 use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
 
@@ -147,6 +149,7 @@ fn make_seed(
     drop(store);
     let found = LogFiles(config.for_log()).examine()?;
     open_as_seed(found, config.for_replica(0).name, seed)?.close()?;
+    forget_standby(&config.data_dir)?;
     marker.remove()?;
     config.dirs().check_in_place().map(|()| quarantine)
 }

@@ -38,10 +38,12 @@ impl Door<'_> {
         if *program_version < self.version.0 {
             return Err(format!("the cluster has version {}: upgrade {name}", self.version));
         }
-        if self.policy.quarantine().has_users() {
+        let (quarantine, is_open) =
+            (self.policy.quarantine(), !self.has_tls && !self.policy.is_on());
+        if quarantine.has_users() || (quarantine.has_standbys() && !is_open) {
             return Err("no standby is admitted until `tidemark release-spans`".to_owned());
         }
-        if !self.has_tls && !self.policy.is_on() {
+        if is_open {
             return Ok(());
         }
         let add = format!("tidemark standby add {name}");

@@ -127,6 +127,20 @@ fn with_tls_or_users_only_a_standby_that_root_has_admitted_gets_in() {
 }
 
 #[test]
+fn no_admission_counts_while_a_seed_may_have_lost_its_removal() {
+    let mut cluster = Serial::upgraded();
+    cluster.run(&change("s1", &[], false)).unwrap();
+    let quarantine = tidemark_kv::Quarantine::default().with_standbys(true);
+    let (table, key) = tidemark_kv::Quarantine::ROW;
+    cluster.write_row(table, key.into(), Some(prost::Message::encode_to_vec(&quarantine).into()));
+    let hello = Hello { program_version: ClusterVersion::NEWEST.0, name: "s1".to_owned() };
+    let door =
+        |has_tls| Door { policy: cluster.state.policy(), version: ClusterVersion::THIRD, has_tls };
+    assert!(door(true).check(&hello, None).unwrap_err().contains("release-spans"));
+    door(false).check(&hello, None).unwrap();
+}
+
+#[test]
 fn a_cluster_whose_upgrade_is_unfinished_has_no_standbys() {
     let mut cluster = Serial::default();
     cluster.context.version = ClusterVersion::SECOND;

@@ -109,6 +109,11 @@ impl Policy {
         &self.0.standbys
     }
 
+    /// Whether root has admitted any standby.
+    pub fn has_standbys(&self) -> bool {
+        !self.0.standbys.list.is_empty()
+    }
+
     /// Whether users are on, and root is not the only one.
     pub fn has_users_besides_root(&self) -> bool {
         self.is_on() && self.0.users.rows.keys().any(|name| **name != *ROOT.as_bytes())

@@ -25,6 +25,12 @@ pub struct ChangeStandbys {
     /// And those that it has found members to have too.
     #[prost(message, repeated, tag = "5")]
     pub found_shared: Vec<ReservedKey>,
+    /// Whether a node has checked that no member has its keys. Without this or `is_shared`, they stay unsettled.
+    ///
+    /// A follower of an earlier program checks nothing, and passes the request on without both. If that reserved the
+    /// members' own key, they would all refuse each other.
+    #[prost(bool, tag = "6")]
+    pub is_own: bool,
 }
 
 impl ChangeStandbys {
@@ -48,7 +54,7 @@ impl ChangeStandbys {
             for key in standby.named_keys() {
                 if self.is_shared {
                     standbys.share(&key.key);
-                } else {
+                } else if self.is_own {
                     standbys.reserve(key);
                 }
             }
@@ -110,7 +116,8 @@ mod tests {
         for number in 0..=Standbys::RESERVED_MAX {
             let name = if number == 0 { "steady" } else { "renewed" }.to_owned();
             let standby = Some(Admitted { name, keys: vec![key(number)] });
-            ChangeStandbys { standby, ..ChangeStandbys::default() }.apply_to(&mut standbys);
+            ChangeStandbys { standby, is_own: true, ..ChangeStandbys::default() }
+                .apply_to(&mut standbys);
         }
         let kept = [0].into_iter().chain(2..=Standbys::RESERVED_MAX).map(key);
         assert!(standbys.reserved.into_iter().map(|it| it.key).eq(kept));
@@ -123,7 +130,7 @@ mod tests {
     #[test]
     fn a_leader_that_knows_only_the_list_frees_no_key() {
         let mut standbys = Standbys::default();
-        ChangeStandbys { standby: Some(admitted("s1")), ..Default::default() }
+        ChangeStandbys { standby: Some(admitted("s1")), is_own: true, ..Default::default() }
             .apply_to(&mut standbys);
         let rewritten = Standbys { list: vec![admitted("s2")], ..Standbys::default() };
         let mut read = Standbys::default();
@@ -133,6 +140,15 @@ mod tests {
         read.set_row(Standbys::ROWS[0], Some(&rewritten.encode_to_vec()));
         assert!(admitted("s1").named_keys().eq(read.reserved.clone()));
         assert!(admitted("s2").named_keys().eq(read.unsettled()));
+    }
+
+    #[test]
+    fn an_admission_that_an_earlier_program_has_passed_on_reserves_nothing() {
+        let mut standbys = Standbys::default();
+        ChangeStandbys { standby: Some(admitted("s1")), ..Default::default() }
+            .apply_to(&mut standbys);
+        assert_eq!(standbys.reserved, []);
+        assert!(admitted("s1").named_keys().eq(standbys.unsettled()));
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! | *Missing spans* of keys | A rescue could not read their rows, or their lease's end may never have committed | Reads, compares, deletes and watches. Plain puts are served, since the operator enters the keys again with those |
 //! | Leases | Their rows could not be read, or their ends may never have committed | Whatever would say that such a lease has expired |
 //! | The users | A right may have been revoked by a write that is lost | All requests of users other than root. Their leases do not expire meanwhile |
+//! | The admitted standbys | One may have been removed by a write that is lost | Every standby that needs an admission |
 //!
 //! It is one row of [`Table::Auth`]. So it is a part of the [`Policy`](crate::auth::Policy), by which every request is judged.
 
@@ -37,6 +38,9 @@ pub struct Quarantine {
     has_all_leases: bool,
     #[prost(bool, tag = "5")]
     has_users: bool,
+    /// It exists since cluster version 13.
+    #[prost(bool, tag = "6")]
+    has_standbys: bool,
 }
 
 /// A span, in etcd's convention.
@@ -77,6 +81,12 @@ impl Quarantine {
         Self { has_users, ..self }
     }
 
+    /// Says whether the admitted standbys are in it.
+    #[must_use]
+    pub fn with_standbys(self, has_standbys: bool) -> Self {
+        Self { has_standbys, ..self }
+    }
+
     /// All that is in either.
     #[must_use]
     pub fn union(&self, other: &Self) -> Self {
@@ -87,6 +97,7 @@ impl Quarantine {
             leases: if has_all_leases { Vec::new() } else { leases.into_iter().collect() },
             has_all_leases,
             has_users: self.has_users || other.has_users,
+            has_standbys: self.has_standbys || other.has_standbys,
             ..self.spans().chain(other.spans()).collect()
         }
     }
@@ -108,7 +119,7 @@ impl Quarantine {
 
     /// Whether nothing is refused.
     pub fn is_empty(&self) -> bool {
-        self.spans.is_empty() && !self.has_leases() && !self.has_users
+        self.spans.is_empty() && !self.has_leases() && !self.has_users && !self.has_standbys
     }
 
     /// Each missing span, in order.
@@ -134,6 +145,11 @@ impl Quarantine {
     /// Whether only root and the operator are admitted.
     pub fn has_users(&self) -> bool {
         self.has_users
+    }
+
+    /// Whether no admission of a standby counts.
+    pub fn has_standbys(&self) -> bool {
+        self.has_standbys
     }
 
     /// Whether the answer or the effect of `op` may depend on a row in a missing span. Both branches of a transaction count.
@@ -187,6 +203,7 @@ impl fmt::Display for Quarantine {
             (leases > 0).then(|| format!("to renew {leases} leases, whose ends may never have committed")),
             self.has_all_leases.then(|| "to call any lease expired, since it may have lost some".into()),
             self.has_users.then(|| "every user but root, since it may have lost a revocation".into()),
+            self.has_standbys.then(|| "the admitted standbys, since it may have lost a `standby remove`".into()),
         ];
         f.write_str(&parts.into_iter().flatten().collect::<Vec<_>>().join("; and "))
     }

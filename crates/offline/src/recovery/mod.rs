@@ -1,6 +1,8 @@
 //! Reads all that a stopped node's disk can give, and makes it a seed once the operator accepts the loss.
 
 mod report;
+#[cfg(test)]
+mod standby_tests;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +12,9 @@ use tidemark_log::{
     Found, Index, Inspection, Log, Loss, Position, RealDisk, Salvage, Terms, Verdict,
 };
 use tidemark_replica::{DiskId, Doubt, Identity, Seed};
-use tidemark_server::seed::{LogFiles, UNNAMED, forget_standby, identity_in, refused};
+use tidemark_server::seed::{
+    LogFiles, StandbyRecord, UNNAMED, forget_standby, identity_in, refused,
+};
 use tidemark_server::{NodeDirs, NodeError};
 use tidemark_store::{KeySpan, ReadableState};
 
@@ -124,7 +128,10 @@ impl Recovery {
         let reader = log.as_ref().map(|log| log.reader.bulk());
         let readable = reader.as_ref().map(|reader| ReadableLog { terms: &terms, reader });
 
-        let cluster = OwnCluster::of(&self.identity);
+        let mut cluster = OwnCluster::of(&self.identity);
+        cluster.has_standbys_log = !cluster.is_known()
+            && self.found.is_some()
+            && StandbyRecord::read(&self.dirs.root)?.is_some();
         let (state_dir, emptied) = (self.dirs.state.clone(), emptied_in(log_dir));
         let (emptied, unread) = emptied.map_or_else(|why| (Vec::new(), Some(why)), |it| (it, None));
         let saved = self.identity.committed;
@@ -149,6 +156,11 @@ impl Recovery {
         };
         if let Some(salvage) = &salvage {
             remains.go_on_with_salvage(salvage, &mut on_bytes)?;
+            // A standby takes only committed entries, and saves no doubt when its start cuts some off.
+            if let Some(last) = salvage.ranges().last().filter(|_| cluster.has_standbys_log) {
+                remains.claimed =
+                    remains.claimed.max(Position { index: *last.end(), ..remains.kept });
+            }
         }
         if terms.term(remains.kept.index) != Some(remains.kept.term) {
             let salvages = Salvage::scan_emptied(&(Arc::new(RealDisk) as _), log_dir);

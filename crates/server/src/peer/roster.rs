@@ -419,7 +419,7 @@ mod tests {
     fn admission(name: &str, holder: &Peer) -> ChangeStandbys {
         let keys = vec![holder.certificate.as_ref().unwrap().key_hash().to_vec().into()];
         let standby = Some(Admitted { name: name.to_owned(), keys });
-        ChangeStandbys { standby, ..ChangeStandbys::default() }
+        ChangeStandbys { standby, is_own: true, ..ChangeStandbys::default() }
     }
 
     fn apply(roster: &mut Roster, change: &ChangeStandbys) {

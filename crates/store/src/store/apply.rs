@@ -68,7 +68,8 @@ impl Store {
     pub fn planned_quarantine(&self) -> Result<Quarantine, StoreError> {
         let (view, policy) = (self.view(), self.policy());
         let added = quarantine_of(&view.gaps()?, &view.ended_leases()?);
-        Ok(policy.quarantine().union(&added).with_users(policy.has_users_besides_root()))
+        let quarantine = policy.quarantine().union(&added).with_standbys(policy.has_standbys());
+        Ok(quarantine.with_users(policy.has_users_besides_root()))
     }
 
     /// Jumps ahead to a membership entry at `position`, as if no entries lay between, and takes a

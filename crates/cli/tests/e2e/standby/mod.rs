@@ -359,6 +359,31 @@ async fn a_standby_that_has_lost_its_log_or_its_state_still_takes_no_other_histo
 }
 
 #[tokio::test]
+async fn a_backup_that_is_restored_on_an_empty_standby_serves_and_holds_its_admissions_back() {
+    let mut cluster = Cluster::start(1, "").await;
+    tidemark(&format!("standby add s2 --endpoints {}", cluster.endpoints())).await.unwrap();
+    let backup = cluster.dir.path().join("backup");
+    tidemark(&format!("backup --endpoints {} {}", cluster.endpoints(), backup.display()))
+        .await
+        .unwrap();
+    cluster.nodes[0].kill();
+    let mut seed = start(&cluster, 1, &peers(&cluster.nodes), "");
+    seed.status().await;
+    seed.stop().await;
+
+    Cluster::list_as_members(std::slice::from_mut(&mut seed), "");
+    assert_says(&seed.restore(&backup).await.unwrap(), "refuses the admitted standbys");
+    seed.start();
+    init(&seed.client, "--from-seed").await.unwrap();
+    let listing = format!("release-spans --endpoints {}", seed.client);
+    eventually("the quarantine", async || match tidemark(&listing).await {
+        Err(said) if said.contains("the admitted standbys") => Ok(()),
+        other => Err(other),
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_new_standby_serves_a_watch_from_the_revision_of_its_state() {
     let mut cluster = Cluster::start(1, "").await;
     cluster.write(1, 10).await;

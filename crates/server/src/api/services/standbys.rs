@@ -31,7 +31,8 @@ async fn change(
     // A key that leaves the list unsettled would be free for good. So this does not wait to meet every member.
     let request = if request.standby.is_some() {
         let ChangeStandbys { found_own, found_shared, .. } = settling(&service.backend).0;
-        ChangeStandbys { found_own, found_shared, ..request }
+        // `Backend::check` refuses it unless that is so.
+        ChangeStandbys { found_own, found_shared, is_own: !request.is_shared, ..request }
     } else {
         ChangeStandbys::default()
     };
