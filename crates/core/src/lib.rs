@@ -46,7 +46,7 @@
 //! | `outbox`, `reply_memory` | Send answers, and keep large ones from filling a link or the memory |
 //! | `message`, `ping_message`, `replies`, `codec` | Define what nodes send each other, and its bytes |
 //! | [`standby`] | What runs in the place of a core on a standby, from several of these parts |
-//! | [`archive`], [`promotion`], [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
+//! | [`archive`], [`locks`], [`promotion`], [`status`], [`watch`], [`watchdog`] | Pure logic that the host runs beside the core |
 
 mod admin;
 mod admission;
@@ -64,6 +64,7 @@ mod forwarding;
 mod input;
 mod leader_priority;
 mod leases;
+pub mod locks;
 mod message;
 mod node;
 mod outbox;

@@ -63,7 +63,7 @@ pub use entry::{Effects, Integrity, UnreadableEffects, has_corrupt_effects};
 pub use entry::{kind, link};
 pub use evaluate::past::Past;
 pub use evaluate::{read, read_within};
-pub use ops::contender::contender_key;
+pub use ops::contender::{contender_key, unused_since};
 pub use ops::quarantine::Quarantine;
 pub use ops::range::NOT_COUNTED;
 pub use prefetch::{Prefetched, prefetch};

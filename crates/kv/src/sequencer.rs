@@ -26,6 +26,7 @@
 mod blind_put;
 pub(crate) mod conflicts;
 pub(crate) mod contended_step;
+mod contenders;
 pub(crate) mod draft;
 pub(crate) mod draft_reply;
 pub(crate) mod overlay;
@@ -44,6 +45,7 @@ use tidemark_mutant::mutant;
 use crate::context::Context;
 use crate::entry::Encoder;
 use crate::evaluate::{Evaluated, evaluate, evaluate_surveyed};
+use crate::ops::contender::join;
 use crate::prefetch::chunks::Chunks;
 use crate::prefetch::{Lists, Needs, Prepared, Rows, have_one_length};
 use crate::request::authorise::{Judged, SequencedPolicy};
@@ -51,6 +53,7 @@ use crate::request::request_ref::{RequestRef, recycled};
 use crate::rows::key_set::Footprint;
 use crate::sequencer::conflicts::Conflicts;
 use crate::sequencer::contended_step::{resort_to_hiding, without_detached_keys};
+use crate::sequencer::contenders::Contenders;
 use crate::sequencer::draft::DraftEffects;
 use crate::sequencer::overlay::Overlay;
 use crate::state::changed_rows::{Change, changes_in};
@@ -169,6 +172,7 @@ pub struct Sequencer {
     last_range_tombstone: Index,
     overlay: Overlay,
     policy: SequencedPolicy,
+    contenders: Contenders,
     /// How many tickets are outstanding for each applied index, oldest first.
     tickets: VecDeque<(Index, usize)>,
     /// The keys of the bulk entries that a view may lack, oldest first.
@@ -200,6 +204,7 @@ impl Sequencer {
             last_range_tombstone: Index(0),
             overlay: Overlay::new(),
             policy: SequencedPolicy::default(),
+            contenders: Contenders::after(applied),
             tickets: VecDeque::new(),
             bulk: VecDeque::new(),
             drafts: Vec::new(),
@@ -430,6 +435,7 @@ impl Sequencer {
         Turn { index, heading, reply_bytes_max }: Turn,
     ) -> Result<Outcome<(i64, usize)>, Refusal> {
         self.spend_on(request);
+        self.check_join(request)?;
         let Evaluated { answer, revision, effects } = self.metered(rows, |meter| {
             let keys = self.with_unapplied_entries(rows);
             evaluate(&keys, rows.past(), index - 1, request, self.context, meter)
@@ -444,6 +450,13 @@ impl Sequencer {
         let (chunks, body_len) = (&mut self.chunks, encoded.body.len());
         let payload = encode(chunks, (heading, encoded), effects, index, self.entry_bytes_max)?;
         Ok(self.conclude((revision, body_len), payload, index, request.arena))
+    }
+
+    /// Refuses a [join](crate::unused_since) whose key may have been put since the revision that it names.
+    fn check_join(&self, request: &RequestRef<'_>) -> Result<(), Refusal> {
+        mutant!(JoinAfterRetryHasLeft => return Ok(()));
+        let is_late = |(key, seen)| seen < revision(self.contenders.unused_since(key));
+        if join(request).is_some_and(is_late) { Err(Refusal::PastRevision) } else { Ok(()) }
     }
 
     /// Rows that were read for another term's sequencer are never evaluated.
@@ -512,7 +525,10 @@ impl Sequencer {
         let usable = (ticket.after..=saw).contains(&draft.at)
             && ticket.context.version == self.context.version;
         let conflicts = self.end_draft(&ticket).filter(|_| usable).ok_or(Refusal::Stale);
-        let confirm = |it| self.confirm_drafts_rights(request, draft.judged(), &it).map(|()| it);
+        let confirm = |conflicts| {
+            self.confirm_drafts_rights(request, draft.judged(), &conflicts)?;
+            self.check_join(request).map(|()| conflicts)
+        };
         let outcome = match conflicts.and_then(confirm) {
             Err(refusal) => Err(refusal),
             Ok(conflicts) if conflicts.none_since(draft.at) && draft.may_follow(saw) => {
@@ -681,6 +697,7 @@ impl Sequencer {
         }
         let rows = ROWS_PER_ENTRY + changes.len() * (1 + self.drafts.len());
         self.spend(Cost { rows, bytes: payload.len() });
+        self.contenders.note(index, payload, changes);
         self.overlay.push(index, payload.clone(), changes);
         self.last_write = index;
     }

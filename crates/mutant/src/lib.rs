@@ -93,7 +93,7 @@ macro_rules! declare_mutants {
     };
 }
 
-declare_mutants! { [agreement archive calls deletes disks histories leases ledger members promotions rights standby store] }
+declare_mutants! { [agreement archive calls deletes disks histories leases ledger locks members promotions rights standby store] }
 
 static ACTIVE_IN_PROCESS: OnceLock<Mutant> = OnceLock::new();
 

@@ -1,6 +1,6 @@
 //! Serves a standby's reads from its own state, and passes every other call to its source.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,7 +45,7 @@ pub(super) struct Calls {
     /// A copy of each read of a past revision that a worker has, since the source may have older history.
     past_reads: BTreeMap<CallHandle, Call>,
     /// The calls to pass on, and those that have been.
-    unsent: VecDeque<Call>,
+    unsent: Vec<Call>,
     sent: BTreeMap<u64, (LinkId, Call)>,
     sent_count: u64,
     round: Round,
@@ -67,7 +67,7 @@ impl Calls {
             shown_by_sources: ShownByPeers::default(),
             waits: std::array::from_fn(|_| ApplyWaits::new()),
             past_reads: BTreeMap::new(),
-            unsent: VecDeque::new(),
+            unsent: Vec::new(),
             sent: BTreeMap::new(),
             sent_count: 0,
             round: Round::new(limits.round_max),
@@ -94,7 +94,7 @@ impl Calls {
                 None => self.freshness.push(call),
             }
         } else if is_relayed(&call.operation) {
-            self.unsent.push_back(call);
+            self.unsent.push(call);
         } else {
             let why = "this node is a standby: send that to a member".to_owned();
             self.answer(&call, Err(Failure::Rejected(why)));
@@ -156,7 +156,7 @@ impl Calls {
     pub fn handle_served(&mut self, handle: CallHandle, answer: Answer) {
         match self.past_reads.remove(&handle) {
             Some(read) if answer.as_ref().is_err_and(|why| *why == history_missing()) => {
-                self.unsent.push_back(read);
+                self.unsent.push(read);
             }
             _ => self.answers.push((handle, answer)),
         }
@@ -174,11 +174,11 @@ impl Calls {
         let lost: Vec<_> = self.sent.extract_if(.., |_, (asked, _)| *asked == link).collect();
         for (_, (_, call)) in lost {
             mutant!(ResendToNextSource => {
-                self.unsent.push_back(call);
+                self.unsent.push(call);
                 continue;
             });
             if call.operation.is_read() {
-                self.unsent.push_back(call);
+                self.unsent.push(call);
             } else {
                 let why = format!("this standby has lost its source ({why})");
                 self.answer(&call, Err(Failure::OutcomeUnknown(why)));
@@ -193,7 +193,7 @@ impl Calls {
         let now = self.now;
         let is_over = |call: &Call| call.is_expired(now) || call.cancellation.is_cancelled();
         let mut ended = self.freshness.take_reads(is_over);
-        let (over, unsent) = self.unsent.drain(..).partition::<VecDeque<_>, _>(is_over);
+        let (over, unsent) = self.unsent.drain(..).partition::<Vec<_>, _>(is_over);
         self.unsent = unsent;
         ended.extend(over);
         for waits in &mut self.waits {
@@ -228,7 +228,8 @@ impl Calls {
         }
 
         let Some(link) = situation.link else { return };
-        for call in self.unsent.drain(..) {
+        // A cancelled call stays, and is answered at the next tick.
+        for call in self.unsent.extract_if(.., |call| !call.cancellation.is_cancelled()) {
             self.sent_count += 1;
             let (id, attempt) = (self.sent_count, Some((call.operation.clone(), call.allowance)));
             outputs.push(Output::Send(link, Message::Call { id, attempt }));

@@ -21,6 +21,7 @@ use super::{Needs, Rows};
 use crate::entry::Encoder;
 use crate::entry::frame::Frame;
 use crate::evaluate::{Evaluated, evaluate};
+use crate::ops::contender::join;
 use crate::ops::op::Op;
 use crate::prefetch::chunks::{Chunks, SHARED_BYTES_MAX};
 use crate::request::answer::Answer;
@@ -127,7 +128,10 @@ impl Lists {
         request: &RequestRef<'_>,
         needs: &Needs<'_>,
     ) -> Option<Prepared> {
-        if !request.is_plain_write || request.lowest_named_revision(revision(at)).is_some() {
+        if !request.is_plain_write
+            || request.lowest_named_revision(revision(at)).is_some()
+            || join(request).is_some()
+        {
             return None;
         }
         // Only a command looks at the context.

@@ -17,6 +17,8 @@ mod leases;
 #[macro_use]
 mod ledger;
 #[macro_use]
+mod locks;
+#[macro_use]
 mod members;
 #[macro_use]
 mod promotions;

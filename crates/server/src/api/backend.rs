@@ -14,7 +14,7 @@ use tidemark_core::{Allowance, Answer, Failure, NewCall, Operation, Reply};
 use tidemark_etcd::pb;
 use tidemark_kv::auth::{Policy, Principal};
 use tidemark_kv::users::GetStatus;
-use tidemark_kv::{ChangeStandbys, Command, Request};
+use tidemark_kv::{ChangeStandbys, Command, Refusal, Request};
 use tidemark_log::Reader;
 use tidemark_replica::{WatchLimit, WatchRefusal};
 use tidemark_scheduler::Scheduler;
@@ -111,7 +111,8 @@ impl Backend {
     /// Makes an operator's call, whose rights its handler has checked, and logs it.
     pub async fn operate(&self, who: &Requester, operation: Operation) -> Answer {
         let what = format!("{operation:?}");
-        let answer = self.post(Self::itself().connection(), operation, Terms::default()).await;
+        let answer =
+            self.post_for(who, Self::itself().connection(), operation, Terms::default()).await;
         audit::note_change(who, what, &answer);
         answer
     }
@@ -157,12 +158,26 @@ impl Backend {
 
     pub async fn call_on(&self, terms: Terms, requester: &Requester, request: Request) -> Answer {
         self.check(requester.principal(), &request)?;
-        self.post(
-            requester.connection(),
-            self.operation(requester.principal().clone(), request),
-            terms,
-        )
-        .await
+        let operation = self.operation(requester.principal().clone(), request);
+        self.post_for(requester, requester.connection(), operation, terms).await
+    }
+
+    /// Posts an operation. A write is dropped once `who` has given up its call, unless it has been sent by then.
+    ///
+    /// A read is not, or a caller could keep the node from asking a majority about its rights.
+    async fn post_for(
+        &self,
+        who: &Requester,
+        connection: u64,
+        operation: Operation,
+        terms: Terms,
+    ) -> Answer {
+        let Some(patience) = who.patience().filter(|_| !operation.is_read()) else {
+            return self.post(connection, operation, terms).await;
+        };
+        let ticks = patience.ticks_left().ok_or(Refusal::Cancelled)?;
+        let terms = Terms { given_up: Some(patience.given_up()), ..terms };
+        self.post_within(ticks, connection, operation, terms).await
     }
 
     /// Makes one attempt at a call that a standby has passed on. That has found out who made it, and logs it.
@@ -225,6 +240,16 @@ impl Backend {
 
     /// Hands an operation to the driver. It checks no right, and logs nothing.
     pub async fn post(&self, connection: u64, operation: Operation, terms: Terms) -> Answer {
+        self.post_within(u64::MAX, connection, operation, terms).await
+    }
+
+    async fn post_within(
+        &self,
+        timeout_ticks: u64,
+        connection: u64,
+        operation: Operation,
+        terms: Terms,
+    ) -> Answer {
         // A write that the driver has received may commit even though it is never answered.
         let failure =
             if operation.is_read() { Failure::Unavailable } else { Failure::OutcomeUnknown };
@@ -234,7 +259,7 @@ impl Backend {
             client: Caller::Task(answer, terms),
             connection,
             operation,
-            timeout_ticks: u64::MAX,
+            timeout_ticks,
         });
         answered.await.unwrap_or_else(|_| Err(failure("this node is shutting down".to_owned())))
     }

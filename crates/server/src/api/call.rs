@@ -9,12 +9,14 @@ pub(crate) mod caller;
 pub(in crate::api) mod decode;
 pub(in crate::api) mod inbox;
 pub(in crate::api) mod outbox;
+pub(in crate::api) mod patience;
 pub(in crate::api) mod pings;
 pub(in crate::api) mod requester;
 pub(in crate::api) mod shared_read;
 pub(in crate::api) mod stopwatch;
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Waker};
 
@@ -34,6 +36,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::budget::{Account, Charge, Pool};
 use crate::api::call::inbox::Inbox;
 use crate::api::call::outbox::{Outbox, Slot};
+use crate::api::call::patience::Patience;
 use crate::api::call::requester::Requester;
 use crate::api::call::stopwatch::Stopwatch;
 use crate::observe::calls::MethodId;
@@ -87,6 +90,8 @@ pub(super) struct Call {
     first: Option<Bytes>,
     /// Whether `first` is the whole request.
     has_arrived: bool,
+    /// Only a detached call has one.
+    patience: Option<Box<Patience>>,
     responder: Responder,
 }
 
@@ -213,6 +218,7 @@ impl Call {
             requests,
             first: None,
             has_arrived: false,
+            patience: None,
             responder: Responder { respond, requester, charge, method, stopwatch: None },
         })
     }
@@ -222,8 +228,10 @@ impl Call {
     pub(super) fn detach(
         mut self,
         pool: Pool,
+        patience: Patience,
         metrics: &Arc<Metrics>,
     ) -> (Self, impl Future<Output = ()> + use<>) {
+        self.patience = Some(patience.into());
         let Body::Direct(body) = self.requests.body else {
             unreachable!("a call is detached once")
         };
@@ -267,9 +275,21 @@ impl Call {
         Ok(())
     }
 
-    /// Whether the client has cancelled the call, or closed its connection.
-    pub(super) fn is_abandoned(&mut self) -> bool {
-        self.responder.is_abandoned(Waker::noop())
+    /// Does the call's work as its client. The writes of that are cancelled when the client leaves or its deadline passes,
+    /// but the work goes on, so that it logs whatever has happened.
+    pub(super) async fn attend<F: Future>(
+        &mut self,
+        work: impl FnOnce(Requester) -> F,
+    ) -> F::Output {
+        let patience = *self.patience.clone().unwrap_or_default();
+        let mut work = pin!(work(self.requester().with_patience(patience.clone())));
+        poll_fn(|cx| {
+            if self.responder.is_abandoned(cx.waker()) {
+                patience.end();
+            }
+            work.as_mut().poll(cx)
+        })
+        .await
     }
 
     /// See [`Responder::note_may_take_effect`].

@@ -18,8 +18,10 @@ use super::budget::Account;
 use super::call::{Call, Outgoing};
 use super::connection::tables::REMEMBERED_STREAMS;
 use super::service::Service;
+use crate::api::call::patience::Patience;
 use crate::api::call::requester::Credentials;
 use crate::api::dispatch::route::Method;
+use crate::api::services::kv::timeout_of;
 use crate::observe::calls::MethodId;
 
 /// The HTTP/2 flow-control window. It is wide enough that a large request never waits for credit,
@@ -39,13 +41,16 @@ pub(super) struct Dispatcher {
 }
 
 impl Dispatcher {
-    /// Begins a call, unless there is no memory for one. Returns whether it did.
+    /// Begins a call, unless there is no memory for one. Returns whether there was.
     pub fn admit(
         self: &Arc<Self>,
         request: http::Request<RecvStream>,
-        respond: SendResponse<Outgoing>,
+        mut respond: SendResponse<Outgoing>,
         receiving: &mut Receiving,
     ) -> bool {
+        if is_cancelled(&mut respond) {
+            return true;
+        }
         let (head, body) = request.into_parts();
         let method = MethodId::of(head.uri.path());
         let requester = self.credentials.requester(head.uri.path(), &head.headers);
@@ -72,7 +77,8 @@ impl Dispatcher {
             }
             Method::Other(method) => {
                 let pool = route::pool_of(head.uri.path());
-                let (call, fill_inbox) = call.detach(pool, &self.service.metrics);
+                let patience = Patience::of(timeout_of(head), self.service.tick);
+                let (call, fill_inbox) = call.detach(pool, patience, &self.service.metrics);
                 receiving.push(Box::pin(fill_inbox));
                 return method.serve(&self.service, call);
             }
@@ -87,6 +93,11 @@ impl Dispatcher {
             method.serve(&service, call, request);
         }));
     }
+}
+
+/// Whether a request's cancellation has been read with it, as after a pause. h2 gives out such a request all the same.
+pub(super) fn is_cancelled(respond: &mut SendResponse<Outgoing>) -> bool {
+    respond.poll_reset(&mut Context::from_waker(Waker::noop())).is_ready()
 }
 
 /// The server's settings for a connection that carries gRPC calls.

@@ -15,6 +15,7 @@ mod health;
 mod known_issues;
 mod last_write;
 mod leases;
+mod locks;
 mod long_calls;
 mod machines;
 mod member_updates;

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use crate::api::budget::{Charge, Pool};
 use crate::api::call::Responder;
 use crate::api::call::audit::Witness;
+use crate::api::call::patience::GivenUp;
 use crate::observe::calls::CallKind;
 use crate::observe::metrics::Metrics;
 use crate::observe::shared_status::SharedStatus;
@@ -34,6 +35,8 @@ pub(crate) struct Terms {
     pub(in crate::api) allowance: Allowance,
     /// Whether it is one attempt at a standby's call, so that no further one is made here.
     pub(in crate::api) is_relayed: bool,
+    /// Cancels the call, although the task waits on for its outcome.
+    pub(in crate::api) given_up: Option<GivenUp>,
 }
 
 /// Takes over a call whose range has turned out to be too large for an ordinary reply.
@@ -143,8 +146,14 @@ impl Client for Caller {
         match self {
             Self::Stream(stream) => stream.responder.is_abandoned(waker),
             // A poll finds nothing while the driver's task has used up its budget with tokio.
-            Self::Task(sender, _) => {
-                sender.is_closed() || sender.poll_closed(&mut Context::from_waker(waker)).is_ready()
+            Self::Task(sender, terms) => {
+                let context = &mut Context::from_waker(waker);
+                sender.is_closed()
+                    || sender.poll_closed(context).is_ready()
+                    || terms
+                        .given_up
+                        .as_mut()
+                        .is_some_and(|it| it.as_mut().poll(context).is_ready())
             }
         }
     }

@@ -19,6 +19,8 @@ use tidemark_etcd::method;
 use tidemark_kv::auth::{Principal, Token};
 use tokio::time::sleep;
 
+use crate::api::call::patience::Patience;
+
 const HOUR_SECONDS: u64 = 3600;
 /// A token is accepted for at least this long after the login, and for at most an hour more.
 const TOKEN_HOURS: u64 = 24;
@@ -29,7 +31,7 @@ const TOKEN_BYTES_MAX: usize = 2 << 10;
 
 /// A principal on one connection. It is cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Requester(Arc<(Principal, Arc<Connection>)>);
+pub(crate) struct Requester(Arc<(Principal, Arc<Connection>, Option<Patience>)>);
 
 struct Connection {
     number: u64,
@@ -55,12 +57,21 @@ impl Requester {
             is_behind: false.into(),
             own_login: Mutex::default(),
         };
-        Self(Arc::new((principal, Arc::new(connection))))
+        Self(Arc::new((principal, Arc::new(connection), None)))
     }
 
     /// The same connection with another principal.
     pub fn as_principal(&self, principal: Principal) -> Self {
-        Self(Arc::new((principal, Arc::clone(&self.0.1))))
+        Self(Arc::new((principal, Arc::clone(&self.0.1), self.0.2.clone())))
+    }
+
+    /// The same for one call, whose writes end with this patience.
+    pub(in crate::api) fn with_patience(&self, patience: Patience) -> Self {
+        Self(Arc::new((self.principal().clone(), Arc::clone(&self.0.1), Some(patience))))
+    }
+
+    pub(in crate::api) fn patience(&self) -> Option<&Patience> {
+        self.0.2.as_ref()
     }
 
     pub fn principal(&self) -> &Principal {

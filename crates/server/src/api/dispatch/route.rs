@@ -106,7 +106,7 @@ fn other(head: &Parts, needs_leader: bool) -> Handler {
     ];
     let found = services.iter().find_map(|method| method(path));
     let found = found
-        .or_else(|| auth::method(head))
+        .or_else(|| auth::method(path))
         .or_else(|| lease::method(path, needs_leader))
         .or_else(|| locks::method(head, needs_leader));
     found.unwrap_or_else(|| Handler::refusing(not_served(path)))

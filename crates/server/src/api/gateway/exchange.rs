@@ -56,6 +56,7 @@ impl Exchange {
         tokio::spawn(async move {
             let abandoned = writer.abandoned();
             tokio::select! {
+                biased;
                 () = abandoned => {}
                 () = self.answer(&mut body, &mut writer) => {}
             }

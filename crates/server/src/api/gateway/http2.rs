@@ -18,7 +18,7 @@ use super::response::{Parts, json_head};
 use super::thread::Gateway;
 use crate::api::call::Outgoing;
 use crate::api::call::inbox::Inbox;
-use crate::api::dispatch::{Dispatcher, Receiving};
+use crate::api::dispatch::{Dispatcher, Receiving, is_cancelled};
 
 /// Whether a request has neither the path of one of etcd's gRPC methods nor gRPC's content type.
 pub(in crate::api) fn is_for_gateway(request: &Request<RecvStream>) -> bool {
@@ -40,13 +40,16 @@ impl Http2Requests {
         Self { gateway, bridge: Bridge::new(dispatcher) }
     }
 
-    /// Hands a request to the gateway's thread, unless there is no memory for it. Returns whether it did.
+    /// Hands a request to the gateway's thread, unless there is no memory for it. Returns whether there was.
     pub fn admit(
         &self,
         request: Request<RecvStream>,
         mut respond: SendResponse<Outgoing>,
         receiving: &mut Receiving,
     ) -> bool {
+        if is_cancelled(&mut respond) {
+            return true;
+        }
         let (head, body) = request.into_parts();
         let exchange = match Exchange::admit(&self.bridge, head) {
             Ok(exchange) => exchange,

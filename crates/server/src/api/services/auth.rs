@@ -1,9 +1,7 @@
 //! etcd's `Auth` service. A password goes no further than this node, which passes on only its hash.
 
 use std::sync::Arc;
-use std::time::Instant;
 
-use http::request::Parts;
 use prost::Message;
 use sha2::{Digest, Sha256};
 use tidemark_core::Failure;
@@ -13,7 +11,6 @@ use tidemark_kv::users::{Action, Change, GetLogin, GetRole, GetStatus, GetUser, 
 use tidemark_kv::{Command, Refusal, Request};
 
 use crate::api::backend::Backend;
-use crate::api::call::Call;
 use crate::api::call::requester::{Requester, issue_token};
 use crate::api::call::{audit, decode};
 use crate::api::login::audience::{Audience, by_majority};
@@ -21,13 +18,11 @@ use crate::api::login::passwords::Attempt;
 use crate::api::login::verifiers;
 use crate::api::service::Service;
 use crate::api::services::handler::Handler;
-use crate::api::services::kv::timeout_of;
 
 /// A role that is deleted in steps is revoked from so many users between two tries.
 const REVOCATIONS_PER_TRY: usize = 64;
 
-pub(in crate::api) fn method(head: &Parts) -> Option<Handler> {
-    let path = head.uri.path();
+pub(in crate::api) fn method(path: &str) -> Option<Handler> {
     let handler = match path {
         method::AUTHENTICATE => {
             Handler::unary_for(|service, who, it| log_in(service, who, it, false))
@@ -62,7 +57,7 @@ pub(in crate::api) fn method(head: &Parts) -> Option<Handler> {
         method::ROLE_ADD => {
             change(|it: pb::AuthRoleAddRequest| Change::new(Action::RoleAdd, "", &it.name))
         }
-        method::ROLE_DELETE => role_deletion(head).taking_effect(),
+        method::ROLE_DELETE => Handler::unary_for(delete_role).taking_effect(),
         method::ROLE_GRANT_PERMISSION => change(|it: pb::AuthRoleGrantPermissionRequest| {
             Change::new(Action::RoleGrantPermission, "", &it.name).with_permission(it.perm)
         }),
@@ -120,29 +115,19 @@ fn conclude(
     })
 }
 
-fn role_deletion(head: &Parts) -> Handler {
-    let timeout = timeout_of(head);
-    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
-    Handler::new(async move |service, mut call| {
-        match delete_role(&service, &mut call, deadline).await {
-            Ok(reply) => call.answer(&reply, &service.metrics),
-            Err(why) => call.fail(&why, &service.metrics),
-        }
-    })
-}
-
 /// The role's users lose it in the same entry. If their rows do not fit in one, it is first revoked from some of them.
-async fn delete_role(service: &Service, call: &mut Call, deadline: Option<Instant>) -> Changed {
-    let pb::AuthRoleDeleteRequest { role } = call.request().await.and_then(decode::small)?;
-    let who = call.requester().clone();
+async fn delete_role(
+    service: Arc<Service>,
+    who: Requester,
+    pb::AuthRoleDeleteRequest { role }: pb::AuthRoleDeleteRequest,
+) -> Changed {
     let send = |change| service.backend.command::<()>(&who, Command::ChangeUsers(change));
     let deletion = Change::new(Action::RoleDelete, "", &role);
     let mut outcome = send(deletion.clone()).await;
     if outcome == Err(Refusal::WriteTooLarge.into()) {
         let policy = service.backend.store.policy();
         let users: Vec<_> = policy.users_with(&role).collect();
-        let is_abandoned =
-            || call.is_abandoned() || deadline.is_some_and(|it| it <= Instant::now());
+        let is_abandoned = || who.patience().is_some_and(|it| it.ticks_left().is_none());
         outcome = delete_in_steps(&role, &users, send, is_abandoned).await.map_err(|why| {
             let code = why.code();
             Failure::OutcomeUnknown(format!(
@@ -150,7 +135,7 @@ async fn delete_role(service: &Service, call: &mut Call, deadline: Option<Instan
             ))
         });
     }
-    conclude(service, &who, &format!("{deletion:?}"), outcome)
+    conclude(&service, &who, &format!("{deletion:?}"), outcome)
 }
 
 /// Revokes a role from its `users` until its deletion fits in one entry. No step begins once the client has gone, or its time is up.

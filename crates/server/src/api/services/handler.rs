@@ -54,9 +54,9 @@ impl Handler {
         F: Future<Output = Result<A, Failure>> + Send,
     {
         Self::new(|service, mut call| async move {
-            let requester = call.requester().clone();
             let request = call.request().await.and_then(decode::small);
-            match async { answer(Arc::clone(&service), requester, request?).await }.await {
+            let moved = Arc::clone(&service);
+            match call.attend(async |who| answer(moved, who, request?).await).await {
                 Ok(reply) => call.answer(&reply, &service.metrics),
                 Err(why) => call.fail(&why, &service.metrics),
             }

@@ -36,6 +36,7 @@ fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Area::Archive
         | Area::Deletes
         | Area::Ledger
+        | Area::Locks
         | Area::Rights
         | Area::Standby
         | Area::Store => None,
@@ -50,6 +51,7 @@ fn is_caught(mutant: Mutant) -> bool {
             Area::Archive => return super::archive::random_runs_notice(mutant),
             Area::Leases => return super::leases::random_runs_notice(mutant),
             Area::Promotions => return super::promotion::rivals::runs_notice(mutant),
+            Area::Locks => return super::locks::random_runs_notice(mutant),
             Area::Rights => return rights::model_notices(mutant),
             Area::Standby => return super::standby::random_runs_notice(mutant),
             Area::Deletes => deletes::SEEDS,

@@ -25,7 +25,7 @@ pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
         Err(why) => return call.fail(&why, &service.metrics),
     };
     call.note_may_take_effect();
-    match revoke(&service.backend, &call.requester().clone(), id).await {
+    match call.attend(async |who| revoke(&service.backend, &who, id).await).await {
         Ok(revision) => {
             let header = Some(service.backend.status.header(revision));
             call.answer(&LeaseRevokeResponse { header }, &service.metrics);

@@ -1,21 +1,23 @@
 //! etcd's `Lock` and `Election` services. They keep nothing but ordinary keys, laid out as etcd's clients lay out their
-//! own locks and elections, so the two kinds can be mixed.
+//! own locks and elections, so the two kinds can be mixed. [`tidemark_core::locks`] decides what each call reads and writes.
 
 mod election;
-mod queue;
 mod session;
 
 use http::request::Parts;
-use tidemark_core::Failure;
+use tidemark_core::{Failure, locks};
 use tidemark_etcd::lock::{LockRequest, LockResponse, UnlockRequest, UnlockResponse};
-use tidemark_etcd::{method, pb};
+use tidemark_etcd::method;
 
 use self::session::{Session, handler};
 use crate::api::services::handler::Handler;
 
 /// Whether a method needs its connection's pings, among the extensions of its request.
 pub(in crate::api) fn may_ping(path: &str) -> bool {
-    matches!(path, method::LOCK | method::CAMPAIGN | method::PROCLAIM)
+    matches!(
+        path,
+        method::LOCK | method::UNLOCK | method::CAMPAIGN | method::PROCLAIM | method::RESIGN
+    )
 }
 
 pub(in crate::api) fn method(head: &Parts, needs_leader: bool) -> Option<Handler> {
@@ -45,11 +47,11 @@ pub(in crate::api) fn method(head: &Parts, needs_leader: bool) -> Option<Handler
 }
 
 async fn lock(session: &mut Session, request: LockRequest) -> Result<LockResponse, Failure> {
-    let (place, header) = queue::acquire(session, request.name, request.lease, None).await?;
+    let lease = session.begin_contending(request.lease).await?;
+    let (place, header) = locks::acquire(session, request.name, lease, None).await?;
     Ok(LockResponse { header, key: place.key })
 }
 
 async fn unlock(session: &mut Session, request: UnlockRequest) -> Result<UnlockResponse, Failure> {
-    let delete = pb::TxnRequest { success: vec![queue::delete(request.key)], ..Default::default() };
-    Ok(UnlockResponse { header: session.txn(delete).await?.header })
+    Ok(UnlockResponse { header: locks::unlock(session, request.key).await? })
 }

@@ -9,12 +9,13 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use http::request::Parts;
 use prost::Message;
+use tidemark_core::locks::{self, Ledger, Withdrawal};
 use tidemark_core::watch::watcher_bytes;
 use tidemark_core::{Failure, LockError};
 use tidemark_etcd::grpc;
 use tidemark_etcd::pb::{self, TxnRequest, TxnResponse};
 use tidemark_kv::lease::CheckOpen;
-use tidemark_kv::{Command, Request};
+use tidemark_kv::{Command, Refusal, Request};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -22,20 +23,26 @@ use crate::api::backend::Backend;
 use crate::api::budget::{Charge, Pool};
 use crate::api::call::caller::{Terms, encoded, mismatched_reply};
 use crate::api::call::decode;
+use crate::api::call::patience::Patience;
 use crate::api::call::pings::Pings;
 use crate::api::call::requester::Requester;
 use crate::api::call::{Replies, shutting_down};
 use crate::api::service::Service;
 use crate::api::services::handler::Handler;
-use crate::api::services::kv::timeout_of;
+use crate::api::services::kv::{grant, timeout_of};
 use crate::api::services::leaderless;
 
 /// What a call's task takes while it waits.
 const SESSION_BYTES: usize = 3 << 10;
 /// The keys of one queue differ in length by no more than this.
 const LEASE_DIGITS_MAX: usize = 16;
-/// The pause after an [`Undo`] that was not answered.
+/// The pause after a [`Withdrawal`] that was not answered.
 const UNDO_PAUSE: Duration = Duration::from_millis(500);
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(100);
+/// As in etcd, a contender that names no lease gets one with this TTL, which nobody renews.
+const DEFAULT_TTL_SECONDS: i64 = 60;
+/// A client that cannot be asked counts as waiting for so long after its call has arrived.
+const PRESUMED_PATIENCE: Duration = Duration::from_millis(250);
 
 type Serve<Q, A> = for<'a> fn(&'a mut Session, Q) -> BoxFuture<'a, Result<A, Failure>>;
 
@@ -58,7 +65,10 @@ pub(super) fn handler<Q: Message + Default + 'static, A: Message + 'static>(
         let Some((_, replies)) = call.into_stream() else { return };
         let (call_bytes, reserved) = (replies.charge.bytes(), replies.charge.another());
         let (thread, stopping) = (service.readers.clone(), service.stopping.subscribe());
+        let arrival = (Instant::now(), service.header().revision);
         let mut session = Session {
+            arrival,
+            ends_at_stop: false,
             service,
             requester,
             replies,
@@ -87,9 +97,13 @@ pub(super) struct Session {
     replies: Replies,
     /// A call that came as JSON has none.
     pings: Option<Arc<Pings>>,
+    /// When the call arrived, and a revision that had committed by then.
+    arrival: (Instant, i64),
     stopping: watch::Receiver<bool>,
+    /// Whether it ends when the node is told to stop. A call that waits for nobody is finished instead.
+    ends_at_stop: bool,
     deadline: Option<Instant>,
-    undo: Option<Undo>,
+    undo: Option<Withdrawal>,
     contending: Option<watch::Receiver<()>>,
     /// What the call is charged without a watcher.
     call_bytes: usize,
@@ -97,10 +111,17 @@ pub(super) struct Session {
     reserved: Charge,
 }
 
-/// A transaction that takes back what a call has written. It must be safe to make at any later time, and again.
-pub(super) struct Undo {
-    pub txn: TxnRequest,
-    pub has_worked: fn(&TxnResponse) -> bool,
+/// The node when it acts in its own name, within the share of a client's connection.
+struct Node<'a>(&'a Backend, Requester);
+
+impl Ledger for Node<'_> {
+    async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
+        call_as(self.0, &self.1, Request::Txn(txn), Terms::default()).await.map(with_header)
+    }
+}
+
+fn with_header((reply, header): (TxnResponse, pb::ResponseHeader)) -> TxnResponse {
+    TxnResponse { header: Some(header), ..reply }
 }
 
 async fn call_as<A: Message + Default>(
@@ -114,43 +135,93 @@ async fn call_as<A: Message + Default>(
     Ok((body, backend.status.header(reply.revision)))
 }
 
+impl Ledger for Session {
+    async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
+        self.call(Request::Txn(txn), Terms::default()).await.map(with_header)
+    }
+}
+
+impl locks::Session for Session {
+    async fn cheap_txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
+        let terms = Terms { must_be_cheap: true, ..Terms::default() };
+        self.call(Request::Txn(txn), terms).await.map(with_header)
+    }
+
+    async fn is_open(&mut self, id: i64) -> bool {
+        let read = Command::CheckOpen(CheckOpen { id });
+        self.call::<()>(Request::Command(read), Terms::default()).await.is_ok()
+    }
+
+    fn can_ask_client(&self) -> bool {
+        self.pings.is_some()
+    }
+
+    async fn wanted_through(&mut self, seen_at: i64) -> Result<i64, Failure> {
+        let (arrived_at, known_then) = self.arrival;
+        let revision = match self.pings.clone() {
+            Some(pings) => {
+                self.while_wanted(pings.round_trip()).await?.map_err(|_| Failure::Abandoned)?;
+                seen_at
+            }
+            None if arrived_at.elapsed() < PRESUMED_PATIENCE => seen_at,
+            None => seen_at.min(known_then),
+        };
+        self.check_wanted().map(|()| revision)
+    }
+
+    /// The call keeps the memory of its first watchers, so that a contender never loses its place for lack of others.
+    async fn first_event(
+        &mut self,
+        watches: Vec<pb::WatchCreateRequest>,
+    ) -> Result<Option<i64>, Failure> {
+        self.reserved = self.reserved.another();
+        let bytes = self.call_bytes + watches.iter().map(watcher_bytes).sum::<usize>();
+        if self.replies.charge.bytes() < bytes {
+            self.replies.charge.cover(Pool::Standing, bytes + LEASE_DIGITS_MAX)?;
+        }
+        let hub = Arc::clone(&self.service.watches);
+        self.while_wanted(hub.first_event(&watches)).await?
+    }
+
+    async fn pause(&mut self) {
+        sleep(OVERLOAD_PAUSE).await;
+    }
+
+    fn undo_on_failure(&mut self, withdrawal: Withdrawal) {
+        self.undo = Some(withdrawal);
+    }
+}
+
 impl Session {
     /// Makes a request as the client, and returns the reply with its header.
     ///
-    /// A read ends when the call does. A write is always awaited, so that it can be undone.
-    pub async fn call<A: Message + Default>(
+    /// A read ends when the call does. A write is then cancelled, but its outcome is awaited, so that it can be undone.
+    async fn call<A: Message + Default>(
         &mut self,
         request: Request,
+        terms: Terms,
     ) -> Result<(A, pb::ResponseHeader), Failure> {
-        let (backend, requester) = (Arc::clone(&self.service.backend), self.requester.clone());
-        if !request.is_read_only() {
-            return call_as(&backend, &requester, request, Terms::default()).await;
+        let (backend, patience) = (Arc::clone(&self.service.backend), Patience::default());
+        let requester = self.requester.with_patience(patience.clone());
+        if request.is_read_only() {
+            // It has a few copies of the names in the call's own request.
+            let mut charge = self.replies.account.empty(Pool::Calls);
+            charge.correct_to(request.encoded_len());
+            let terms = Terms { _charge: Some(charge), ..terms };
+            return self
+                .while_wanted(Box::pin(call_as(&backend, &requester, request, terms)))
+                .await?;
         }
-        // It has a few copies of the names in the call's own request.
-        let mut charge = self.replies.account.empty(Pool::Calls);
-        charge.correct_to(request.encoded_len());
-        let terms = Terms { _charge: Some(charge), ..Terms::default() };
-        self.while_wanted(Box::pin(call_as(&backend, &requester, request, terms))).await?
-    }
-
-    /// Makes a write that is refused as overload if it is costly. Nothing could end its scan if its client left.
-    pub async fn cheap_txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
-        let (request, terms) =
-            (Request::Txn(txn), Terms { must_be_cheap: true, ..Terms::default() });
-        let (reply, header) =
-            call_as(&self.service.backend, &self.requester, request, terms).await?;
-        Ok(TxnResponse { header: Some(header), ..reply })
-    }
-
-    pub async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Failure> {
-        let (reply, header) = self.call(Request::Txn(txn)).await?;
-        Ok(TxnResponse { header: Some(header), ..reply })
-    }
-
-    /// Whether a lease has certainly not ended. Its key does not prove that: a large lease loses its keys after its end.
-    pub async fn is_open(&mut self, id: i64) -> bool {
-        let read = Command::CheckOpen(CheckOpen { id });
-        self.call::<()>(Request::Command(read)).await.is_ok()
+        self.check_wanted()?;
+        let mut write = Box::pin(call_as(&backend, &requester, request, terms));
+        match self.while_wanted(&mut write).await {
+            Ok(outcome) => outcome,
+            Err(why) => {
+                patience.end();
+                let is_cancelled = |it: &Failure| *it == Refusal::Cancelled.into();
+                write.await.map_err(|it| if is_cancelled(&it) { why } else { it })
+            }
+        }
     }
 
     /// Waits until the node has had no leader for too long.
@@ -159,19 +230,28 @@ impl Session {
         leaderless::until_too_long(move || status.has_leader())
     }
 
-    /// Keeps a stopping node running until this call has ended and been undone. Fails if the node is stopping already.
-    pub fn hold_up_stop(&mut self) -> Result<(), Failure> {
-        self.contending = Some(self.service.contenders.subscribe());
-        if *self.stopping.borrow() { Err(shutting_down()) } else { Ok(()) }
+    /// Ends the call once the node is told to stop.
+    pub fn end_at_stop(&mut self) {
+        self.ends_at_stop = true;
     }
 
-    /// Sets what is done if the call fails from now on, or its reply comes too late.
-    pub fn undo_on_failure(&mut self, undo: Undo) {
-        self.undo = Some(undo);
+    /// Keeps a stopping node running until this call has ended and been undone, and returns the lease that it contends with.
+    pub async fn begin_contending(&mut self, lease: i64) -> Result<i64, Failure> {
+        self.contending = Some(self.service.contenders.subscribe());
+        self.end_at_stop();
+        if *self.stopping.borrow() {
+            return Err(shutting_down());
+        }
+        if lease != 0 {
+            return Ok(lease);
+        }
+        let grant =
+            Request::Command(grant(pb::LeaseGrantRequest { ttl: DEFAULT_TTL_SECONDS, id: 0 }));
+        Ok(self.call::<pb::LeaseGrantResponse>(grant, Terms::default()).await?.0.id)
     }
 
     /// Fails if the client has left, or its deadline has passed.
-    pub fn check_wanted(&mut self) -> Result<(), Failure> {
+    fn check_wanted(&mut self) -> Result<(), Failure> {
         if self.replies.abandoned().now_or_never().is_some() {
             return Err(Failure::Abandoned);
         }
@@ -179,30 +259,6 @@ impl Session {
             return Err(LockError::DeadlineExceeded.into());
         }
         Ok(())
-    }
-
-    /// Whether [`Self::prove_wanted`] can ask the client.
-    pub fn can_ping(&self) -> bool {
-        self.pings.is_some()
-    }
-
-    /// Fails unless the client still wanted this call at some time after now. Over a dead link, it waits until the call ends.
-    ///
-    /// A `Campaign` reaches a paused node, and its cancellation is lost. Its retry wins elsewhere with another value. The
-    /// node resumes, and has no sign that its call is the older. Unless it asked, it would replace the winner's value.
-    pub async fn prove_wanted(&mut self) -> Result<(), Failure> {
-        let Some(pings) = self.pings.clone() else {
-            let why = "this lease campaigns with another value already, and over JSON this call may be the older: \
-                       give the same value, resign first, or use a new lease";
-            return Err(Failure::Rejected(why.to_owned()));
-        };
-        self.while_wanted(pings.round_trip()).await?.map_err(|_| Failure::Abandoned)?;
-        self.check_wanted()
-    }
-
-    /// Likewise, but a call that came as JSON passes.
-    pub async fn prove_wanted_if_possible(&mut self) -> Result<(), Failure> {
-        if self.can_ping() { self.prove_wanted().await } else { Ok(()) }
     }
 
     /// Sets memory aside for the next reply, if there is that much now.
@@ -250,11 +306,10 @@ impl Session {
             ..
         } = self;
         let Some(undo) = undo.filter(|_| outcome.is_err()) else { return replies.end(&outcome) };
-        let node = requester.as_principal(Backend::itself().principal().clone());
-        let attempt =
-            || call_as(&service.backend, &node, Request::Txn(undo.txn.clone()), Terms::default());
-        let mut answer = attempt().await;
-        if answer.as_ref().is_ok_and(|(reply, _)| (undo.has_worked)(reply)) {
+        let itself = requester.as_principal(Backend::itself().principal().clone());
+        let mut node = Node(&service.backend, itself);
+        let mut answer = undo.carry_out(&mut node).await;
+        if answer == Ok(locks::Key::Gone) {
             return replies.end(&outcome);
         }
         let _charge = std::mem::replace(&mut replies.charge, reserved);
@@ -262,24 +317,8 @@ impl Session {
         replies.end(&Err(Failure::OutcomeUnknown(why.to_owned())));
         while answer.is_err_and(|why| why == Failure::Overloaded || !*stopping.borrow()) {
             sleep(UNDO_PAUSE).await;
-            answer = attempt().await;
+            answer = undo.carry_out(&mut node).await;
         }
-    }
-
-    /// Waits for the first event of any of some watches, and returns its revision, or `None` if that is not known.
-    ///
-    /// The call keeps the memory of its first watchers, so that a contender never loses its place for lack of others.
-    pub async fn first_event(
-        &mut self,
-        watches: &[pb::WatchCreateRequest],
-    ) -> Result<Option<i64>, Failure> {
-        self.reserved = self.reserved.another();
-        let bytes = self.call_bytes + watches.iter().map(watcher_bytes).sum::<usize>();
-        if self.replies.charge.bytes() < bytes {
-            self.replies.charge.cover(Pool::Standing, bytes + LEASE_DIGITS_MAX)?;
-        }
-        let hub = Arc::clone(&self.service.watches);
-        self.while_wanted(hub.first_event(watches)).await?
     }
 
     /// Waits for something, unless the call ends first.
@@ -292,7 +331,7 @@ impl Session {
         tokio::select! {
             biased;
             () = self.replies.abandoned() => Err(Failure::Abandoned),
-            _ = self.stopping.wait_for(|stopping| *stopping) => Err(shutting_down()),
+            _ = self.stopping.wait_for(|stopping| *stopping), if self.ends_at_stop => Err(shutting_down()),
             // A contender keeps its place.
             why = self.requester.expired(), if self.undo.is_none() => Err(why),
             () = late => Err(LockError::DeadlineExceeded.into()),
