@@ -104,14 +104,13 @@ impl Outbox {
     }
 
     /// Ends the stream, after so many requests.
-    ///
-    /// The status may say "not applied", so no request that was taken may still be open.
     pub fn end(&self, taken: u64, outcome: &Result<(), Failure>) {
         let mut shared = self.0.lock();
         assert!(shared.answered == taken && shared.message.is_empty(), "every reply has been sent");
         if let Some(mut stream) = shared.stream.take() {
-            let _ = stream
-                .send_trailers(trailers(&outcome.as_ref().map_or_else(status, |()| Status::OK)));
+            let _ = stream.send_trailers(trailers(
+                &outcome.as_ref().map_or_else(last_words, |()| Status::OK),
+            ));
         }
     }
 }
@@ -241,10 +240,44 @@ impl Shared {
     }
 }
 
+/// The status of a stream that has failed. It never says "not applied", as that of a single call would.
+///
+/// gRPC's library for Node.js drops the replies that its program has yet to read when such a status comes. A program
+/// that believed those words would sell its open orders again.
+fn last_words(why: &Failure) -> Status {
+    let text = why.to_string();
+    let cause = text.split_once("; not applied").map_or(&*text, |(cause, _)| cause);
+    let words = "a write without a reply may have happened, unless `refused_from` has named it";
+    Status::new(why.code(), format!("{cause}; {words}"))
+}
+
 /// Fills in the prefix of a message, of which `more_len` bytes follow.
 fn framed(mut message: Vec<u8>, more_len: usize) -> Bytes {
     let len =
         u32::try_from(message.len() - PREFIX_BYTES + more_len).expect("a reply has at most 32 MiB");
     message[1..PREFIX_BYTES].copy_from_slice(&len.to_be_bytes());
     message.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::call::shutting_down;
+
+    #[test]
+    fn the_status_of_a_stream_keeps_its_code_and_cause_and_vouches_for_no_request() {
+        let cases = [
+            (shutting_down(), "shutting down"),
+            (Failure::Overloaded, "too many requests"),
+            (Failure::Invalid("cut short".to_owned()), "cut short"),
+        ];
+        for (why, cause) in cases {
+            let Status { code, message } = last_words(&why);
+            assert!(code == why.code() && message.contains(cause), "{message}");
+            assert!(
+                !message.contains("not applied") && !message.contains("Try again"),
+                "{message}"
+            );
+        }
+    }
 }
