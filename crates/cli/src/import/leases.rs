@@ -22,6 +22,20 @@ enum Outcome {
     Gone(Vec<KeyValue>),
 }
 
+/// Ends the leases of a cluster that has no keys. An earlier import has left them.
+///
+/// Ada's lease was copied, its key was deleted for another import, and it has since expired in etcd. If its copy stayed, she would
+/// renew that while Ben takes her key.
+pub async fn revoke_all(cluster: &Client) -> anyhow::Result<()> {
+    let listed: pb::LeaseLeasesResponse = writes::call(cluster, method::LEASE_LEASES, &()).await?;
+    let mut tasks = Tasks::new();
+    for lease in listed.leases {
+        let cluster = cluster.clone();
+        tasks.start(async move { writes::revoke(&cluster, lease.id).await }).await?;
+    }
+    tasks.finish().await.map(drop)
+}
+
 pub async fn copy(
     etcd: &Client,
     cluster: &Client,

@@ -69,6 +69,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         );
         let rights =
             users::copy(&etcd, &cluster).await.context("cannot copy the users and roles")?;
+        leases::revoke_all(&cluster).await.context("cannot end the leases that the cluster has")?;
         copy_keys(&etcd, &cluster, theirs.revision, &rights).await.map_err(|error| {
             anyhow::anyhow!(
                 "{error:#}\nThe import is incomplete. Before you repeat it, delete what it has \

@@ -85,6 +85,11 @@ async fn keys_and_leases_arrive_at_revisions_that_etcd_never_used() {
     etcd.client.call::<()>(method::LEASE_GRANT, &longer).await.unwrap();
     assert_says(&etcd.import(at, "").await.unwrap(), "Imported 303 keys and 2 leases.");
     assert_says(&etcdctl(at, "lease timetolive 8").await.unwrap(), "granted with TTL(7200s)");
+
+    delete_all_keys(at).await;
+    etcdctl(etcd.client.address(), "lease revoke 7").await.unwrap();
+    assert_says(&etcd.import(at, "").await.unwrap(), "Imported 302 keys and 1 leases.");
+    assert_says(&etcdctl(at, "lease timetolive 7").await.unwrap(), "already expired");
 }
 
 #[tokio::test]
