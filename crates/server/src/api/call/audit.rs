@@ -7,6 +7,8 @@ use std::fmt::Display;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use prost::Message;
 use tidemark_core::Failure;
 use tidemark_etcd::pb::TxnRequest;
 use tidemark_etcd::pb::request_op::Request as Op;
@@ -72,9 +74,10 @@ fn note_in(limit: &LogLimit, who: &Requester, what: impl Display, outcome: Resul
     }
 }
 
-/// Logs a connection's first call of a backup.
-pub(in crate::api) fn note_backup(who: &Requester) {
-    if who.begins_backup() {
+/// Logs the call that begins a backup, and each principal's first other call of one on its connection.
+pub(in crate::api) fn note_backup(who: &Requester, is_beginning: bool) {
+    let is_new_on_connection = who.joins_backups();
+    if is_beginning || is_new_on_connection {
         note(&WRITES, who, "Backup", "begun");
     }
 }
@@ -113,16 +116,19 @@ pub(in crate::api) fn witness(
         }
         Request::Txn(txn) if request.is_wide() => {
             (format!("Txn that writes {}", widest_write(txn)?), |it| {
-                Some(it.decode_body::<Branch>()?.keys())
+                it.decode_body::<Branch>()?.keys()
             })
         }
         _ => return None,
     };
     let (who, thread) = (who.clone(), thread.clone());
     Some(Box::new(move |outcome| match outcome.cloned() {
-        Ok(reply) => {
-            drop(thread.spawn(async move { note_keys(&who, what, count(&reply).unwrap_or(0)) }));
-        }
+        Ok(reply) => drop(thread.spawn(async move {
+            match count(&reply) {
+                Some(keys) => note_keys(&who, what, keys),
+                None => note(&WRITES, &who, what, "changed an unknown number of keys"),
+            }
+        })),
         Err(why) => note_in(&WRITES, &who, what, Err(why)),
     }))
 }
@@ -166,18 +172,18 @@ struct Done {
     put: Option<()>,
     #[prost(message, tag = "3")]
     delete: Option<Deleted>,
-    #[prost(message, tag = "4")]
-    txn: Option<Branch>,
+    /// A [`Branch`]. It is decoded by itself, since the reply to the deepest transaction is too deep for one decoder.
+    #[prost(bytes = "bytes", tag = "4")]
+    txn: Bytes,
     #[prost(message, tag = "14")]
     add: Option<()>,
 }
 
 impl Branch {
-    fn keys(&self) -> i64 {
+    fn keys(&self) -> Option<i64> {
         let keys = |Done { put, delete, txn, add }: &Done| {
-            i64::from(put.or(*add).is_some())
-                + delete.as_ref().map_or(0, |it| it.keys)
-                + txn.as_ref().map_or(0, Self::keys)
+            let own = i64::from(put.or(*add).is_some()) + delete.as_ref().map_or(0, |it| it.keys);
+            Some(own + Self::decode(txn.clone()).ok()?.keys()?)
         };
         self.ops.iter().map(keys).sum()
     }
@@ -185,9 +191,27 @@ impl Branch {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_etcd::pb::response_op::Response;
+    use tidemark_etcd::pb::{DeleteRangeResponse, ResponseOp, TxnResponse};
     use tidemark_kv::auth::Principal;
 
     use super::*;
+
+    #[test]
+    fn the_keys_of_the_deepest_transaction_are_counted() {
+        let reply = |op| TxnResponse {
+            responses: vec![ResponseOp { response: Some(op) }],
+            ..Default::default()
+        };
+        let deleted = DeleteRangeResponse {
+            deleted: 1200,
+            header: Some(Default::default()),
+            ..Default::default()
+        };
+        let innermost = reply(Response::ResponseDeleteRange(deleted));
+        let deepest = (0..49).fold(innermost, |inner, _| reply(Response::ResponseTxn(inner)));
+        assert_eq!(Branch::decode(&deepest.encode_to_vec()[..]).unwrap().keys(), Some(1200));
+    }
 
     #[test]
     fn a_flood_of_refusals_does_not_hide_its_neighbours() {

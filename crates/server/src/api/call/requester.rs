@@ -39,7 +39,8 @@ struct Connection {
     from: Option<SocketAddr>,
     /// How many logins it has tried. The one that is under way holds the lock.
     logins: tokio::sync::Mutex<u64>,
-    has_begun_backup: AtomicBool,
+    /// Who has lately made calls of a backup on it.
+    backing_up: Mutex<Vec<Principal>>,
     /// Whether its socket has long had more requests than its turns could take.
     is_behind: AtomicBool,
     /// The principal of its last login, and about when that was last used.
@@ -53,7 +54,7 @@ impl Requester {
             number,
             from,
             logins: tokio::sync::Mutex::default(),
-            has_begun_backup: false.into(),
+            backing_up: Mutex::default(),
             is_behind: false.into(),
             own_login: Mutex::default(),
         };
@@ -125,9 +126,16 @@ impl Requester {
         login_ended()
     }
 
-    /// Notes a call of a backup, and returns whether it is the first of its connection.
-    pub fn begins_backup(&self) -> bool {
-        !self.0.1.has_begun_backup.swap(true, Relaxed)
+    /// Notes a call of a backup, and returns whether it is this principal's first on its connection.
+    pub fn joins_backups(&self) -> bool {
+        const REMEMBERED_MAX: usize = 4;
+        let mut known = self.0.1.backing_up.lock();
+        let is_new = !known.contains(self.principal());
+        if is_new {
+            known.insert(0, self.principal().clone());
+            known.truncate(REMEMBERED_MAX);
+        }
+        is_new
     }
 
     /// Waits until its connection has no other login under way. Also returns how many it has had.
@@ -278,6 +286,16 @@ mod tests {
             who.principal().name().is_some()
         };
         assert_eq!([2, 8, 14, 22].map(counts_after), [true, true, true, false]);
+    }
+
+    #[test]
+    fn each_user_of_a_shared_connection_is_new_to_its_backups_once() {
+        let ada = Requester::new(Principal::named("ada".into()), 0, None);
+        let eve = ada.as_principal(Principal::named("eve".into()));
+        assert_eq!(
+            [&ada, &eve, &ada, &eve].map(Requester::joins_backups),
+            [true, true, false, false]
+        );
     }
 
     #[test]

@@ -43,11 +43,14 @@ pub(in crate::api) async fn start(service: &Arc<Service>, mut call: Call) {
         service.metrics.note_backup();
         return call.answer(&BackupReply::default(), &service.metrics);
     }
-    crate::api::call::audit::note_backup(call.requester());
+    let request = StateRequest::decode(&request);
+    let is_beginning =
+        matches!(request, Some(StateRequest::Checkpoint(..) | StateRequest::RawFiles(_)));
+    crate::api::call::audit::note_backup(call.requester(), is_beginning);
     let admitted = async {
         let unknown =
             || Failure::Unavailable("use the `tidemark` of this node's release".to_owned());
-        let mut request = StateRequest::decode(&request).ok_or_else(unknown)?;
+        let mut request = request.ok_or_else(unknown)?;
         if matches!(request, StateRequest::Differences(_)) {
             // It would make the node refuse keys, and the right to back up is a right to read.
             return Err(Failure::Invalid("only a member may report differing rows".to_owned()));

@@ -33,7 +33,7 @@ pub(in crate::api) async fn serve(service: Arc<Service>, mut call: Call) {
     if let Err(why) = call.request().await.and_then(decode::flat::<pb::SnapshotRequest>) {
         return call.fail(&why, &service.metrics);
     }
-    audit::note_backup(call.requester());
+    audit::note_backup(call.requester(), true);
     let Some((_, mut replies)) = call.into_stream() else { return };
     // The hash and the copies of large replies would hold up the leases on this thread.
     service.readers.clone().spawn(async move {
