@@ -44,6 +44,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// `Duration::MAX` cannot be added to a time.
 const TIMEOUT_MAX: Duration = Duration::from_hours(24);
+/// The reply to a deeper transaction might not be decoded, and the outcomes of all open writes would be lost with it.
+const NESTING_MAX: usize = 47;
 
 /// How a [`Client`] reaches its cluster.
 #[derive(Clone, Debug)]
@@ -140,6 +142,11 @@ impl Client {
 
     async fn call(&self, request: Request) -> Result<Reply, Error> {
         let Inner { queue, timeout, retries, .. } = &*self.0;
+        if matches!(&request, Request::Txn(txn) if is_deeper_than(NESTING_MAX, txn)) {
+            let why =
+                format!("a transaction may have {NESTING_MAX} levels of nesting; not applied");
+            return Err(Error::NotApplied(Status::new(Code::InvalidArgument, why)));
+        }
         let (is_read, request) = (is_read(&request), Arc::new(request));
         let (deadline, mut pause) = (Instant::now() + *timeout, PAUSE_MIN);
         loop {
@@ -188,6 +195,12 @@ fn judge(failed: Failed, is_read: bool, retries: bool) -> (Error, bool) {
     }
 }
 
+fn is_deeper_than(levels: usize, txn: &pb::TxnRequest) -> bool {
+    txn.success.iter().chain(&txn.failure).any(|op| {
+        matches!(&op.request, Some(Op::RequestTxn(inner)) if levels == 0 || is_deeper_than(levels - 1, inner))
+    })
+}
+
 fn is_read(request: &Request) -> bool {
     fn only_reads(txn: &pb::TxnRequest) -> bool {
         txn.success.iter().chain(&txn.failure).all(|op| match &op.request {
@@ -225,6 +238,33 @@ mod tests {
             (true, false)
         );
         assert_eq!(verdict(refused(Code::OutOfRange, "out of bounds"), false), (true, false));
+    }
+
+    #[test]
+    fn the_reply_to_the_deepest_transaction_that_is_sent_can_be_decoded() {
+        use pb::response_op::Response;
+        use prost::Message;
+        use tidemark_etcd::batch;
+        let ask = |op| pb::TxnRequest {
+            success: vec![pb::RequestOp { request: Some(op) }],
+            ..Default::default()
+        };
+        let answer = |op| pb::TxnResponse {
+            responses: vec![pb::ResponseOp { response: Some(op) }],
+            ..Default::default()
+        };
+        let rows = pb::RangeResponse { kvs: vec![pb::KeyValue::default()], ..Default::default() };
+        let (mut txn, mut reply) =
+            (ask(Op::RequestRange(Default::default())), answer(Response::ResponseRange(rows)));
+        for _ in 0..50 {
+            let replies = vec![batch::Reply { number: 0, reply: Some(Reply::Txn(reply.clone())) }];
+            let bytes = batch::BatchResponse { replies, ..Default::default() }.encode_to_vec();
+            assert_eq!(
+                batch::BatchResponse::decode(&bytes[..]).is_err(),
+                is_deeper_than(NESTING_MAX, &txn)
+            );
+            (txn, reply) = (ask(Op::RequestTxn(txn)), answer(Response::ResponseTxn(reply)));
+        }
     }
 
     #[test]

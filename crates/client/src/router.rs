@@ -81,6 +81,8 @@ async fn connect(nodes: &[Node], queue: &Queue, follows_leader: bool) -> Stream 
             for attempt in queue.take_all() {
                 let _ = attempt.outcome.send(Err(failed(status.clone())));
             }
+            // An idle client tries no password again.
+            poll_fn(|cx| if queue.has(1, cx) { Poll::Ready(()) } else { Poll::Pending }).await;
         }
         sleep(pause).await;
         pause = (pause * 2).min(UNHURRIED);
@@ -188,6 +190,8 @@ struct Scout {
     pinging: JoinSet<Ping>,
     /// The worst of the present silence.
     ping: Ping,
+    /// Whether the node in use had said "unavailable" by the end of the last search.
+    was_unavailable: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -210,6 +214,7 @@ impl Scout {
             pause: LOOK_INTERVAL,
             pinging: JoinSet::new(),
             ping: Ping::Answered,
+            was_unavailable: false,
         }
     }
 
@@ -248,16 +253,19 @@ impl Scout {
     }
 
     /// Takes the result of a search, and returns it if it is better. A node that is frozen or cut off still counts as
-    /// the leader of its term.
+    /// the leader of its term. So does that of a cluster which has ended, in an earlier release, and it says "unavailable" for ever.
     fn judge(&mut self, found: Option<Stream>, used: &mut Stream) -> Option<Stream> {
         (self.searched_at, self.pause) =
             (Some(Instant::now()), (self.pause * 2).min(SEARCH_PAUSE_MAX));
-        let (was_unavailable, found) = (std::mem::take(&mut used.was_unavailable), found?);
+        let was_unavailable = std::mem::take(&mut used.was_unavailable);
+        let has_lasted = std::mem::replace(&mut self.was_unavailable, was_unavailable);
+        let found = found?;
         if used.silence() > SILENCE_MAX && (self.ping != Ping::Answered || found.term > used.term) {
             used.abandon_reads();
             return Some(found);
         }
         let leads = found.is_leader && found.term >= used.term + u64::from(used.is_leader);
-        ((leads && self.follows_leader) || (was_unavailable && !used.is_leader)).then_some(found)
+        ((leads && self.follows_leader) || (was_unavailable && (has_lasted || !used.is_leader)))
+            .then_some(found)
     }
 }

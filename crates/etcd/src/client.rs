@@ -198,7 +198,12 @@ impl Client {
         &self,
         path: &'static str,
     ) -> Result<(Requests, Answers, First), CallError> {
-        let (token, deadline) = (self.token().await?, Instant::now() + self.timeout);
+        let log_in = |path, frame| self.call_once((path, None), frame);
+        let token = match &self.session {
+            Some(session) => Some(Box::pin(session.stream_token(log_in)).await?),
+            None => None,
+        };
+        let deadline = Instant::now() + self.timeout;
         let connection = self.node.connection(deadline).await?;
         let open = async {
             let (requests, mut answers) = connection.converse((path, token), self.metadata).await?;

@@ -36,7 +36,7 @@ pub use client::{Client, address_of};
 pub use error::CallError;
 pub use json_routes::JSON_ROUTES;
 #[cfg(feature = "client")]
-pub use login::Login;
+pub use login::{Login, USERS_UNKNOWN};
 pub use status::{Code, NOT_APPLIED, OUTCOME_UNKNOWN, Status};
 #[cfg(feature = "client")]
 pub use tls::{Tls, TlsError};

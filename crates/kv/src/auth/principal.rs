@@ -50,10 +50,12 @@ impl Principal {
         Self { flags: kind | IS_APPLICATION, proof: common_name }
     }
 
-    /// The same client when it shows a token. As in etcd, that goes before its certificate.
+    /// The same client when it shows a token. As in etcd, that goes before its certificate. An empty one admits to
+    /// no more than none does, so its reads need not be confirmed.
     #[must_use]
     pub fn with_token(&self, token: Bytes) -> Self {
-        Self { flags: TOKEN | IS_CONFIRMED | self.flags & IS_APPLICATION, proof: token }
+        let confirmation = if token.is_empty() { 0 } else { IS_CONFIRMED };
+        Self { flags: TOKEN | confirmation | self.flags & IS_APPLICATION, proof: token }
     }
 
     /// The same client with all its reads made linearizable, as they must be while users are on.

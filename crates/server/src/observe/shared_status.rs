@@ -155,9 +155,14 @@ impl SharedStatus {
         self.has_leader.load(Relaxed)
     }
 
-    /// Whether the node leads, and its term. This only advises clients.
+    /// Whether it has a leader that serves its clients. A cluster that has handed over still elects one.
+    pub fn has_serving_leader(&self) -> bool {
+        self.has_leader() && !self.is_out.load(Relaxed)
+    }
+
+    /// Whether the node leads a cluster that serves, and its term. This only advises clients.
     pub fn leadership(&self) -> (bool, u64) {
-        (self.is_leader.load(Relaxed), self.term.load(Relaxed))
+        (self.is_leader.load(Relaxed) && !self.is_out.load(Relaxed), self.term.load(Relaxed))
     }
 
     /// Notes a committed membership, which is the replica's own or one that a client is about to be shown.
@@ -218,6 +223,15 @@ impl SharedStatus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_is_out_offers_clients_no_leader() {
+        let shared =
+            SharedStatus { has_leader: true.into(), is_leader: true.into(), ..Default::default() };
+        assert!(shared.has_serving_leader() && shared.leadership().0);
+        shared.note_out(true, false);
+        assert!(!shared.has_serving_leader() && !shared.leadership().0);
+    }
 
     #[test]
     fn the_present_revision_is_below_no_earlier_header() {

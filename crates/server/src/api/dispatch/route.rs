@@ -42,7 +42,9 @@ impl Method {
         }
         let needs_leader = needs_leader(head);
         // A watch has a check of its own, which goes on for as long as it is open.
-        if needs_leader && head.uri.path() != method::WATCH && !service.backend.status.has_leader()
+        if needs_leader
+            && head.uri.path() != method::WATCH
+            && !service.backend.status.has_serving_leader()
         {
             return Self::Other(Handler::refusing(Failure::NoLeader));
         }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use prost::Message;
 use sha2::{Digest, Sha256};
 use tidemark_core::Failure;
-use tidemark_etcd::{method, pb};
+use tidemark_core::status::Role;
+use tidemark_etcd::{USERS_UNKNOWN, method, pb};
 use tidemark_kv::auth::{Principal, verifier};
 use tidemark_kv::users::{Action, Change, GetLogin, GetRole, GetStatus, GetUser, ListNames, Login};
 use tidemark_kv::{Command, Refusal, Request};
@@ -221,7 +222,7 @@ async fn log_in(
         let has_majority = current.is_some();
         let Login { hash, epoch, needs_new_salt } = match current {
             Some(outcome) => outcome?,
-            None => Login::under(&backend.last_known_policy().await?, &name)?,
+            None => login_without_majority(backend, &name).await?,
         };
         let attempt = Attempt {
             name_digest: Sha256::digest(&name).into(),
@@ -241,6 +242,18 @@ async fn log_in(
         }
         replace_salt(&service, &node, &name, &password, verifier::of(&hash)).await?;
     }
+}
+
+/// A node that has no state of its cluster cannot tell that users are off.
+async fn login_without_majority(backend: &Backend, name: &str) -> Result<Login, Failure> {
+    let policy = backend.last_known_policy().await?;
+    let has_no_state = backend.status.membership().cluster.is_none()
+        || backend.status.latest().role == Role::Joining
+        || backend.users_mark.is_set();
+    if has_no_state && !policy.is_on() {
+        return Err(Failure::Unavailable(USERS_UNKNOWN.to_owned()));
+    }
+    Ok(Login::under(&policy, name)?)
 }
 
 async fn read_login(backend: &Backend, node: &Requester, name: &str) -> Result<Login, Failure> {

@@ -231,7 +231,7 @@ impl Intake<'_> {
         self.taken += 1;
         let mut call = Responder::in_batch(slot, method, requester.clone(), account);
         match call.charge_request(len).and(request) {
-            Ok(_) if self.needs_leader && !service.backend.status.has_leader() => {
+            Ok(_) if self.needs_leader && !service.backend.status.has_serving_leader() => {
                 call.fail(&Failure::NoLeader, &service.metrics);
             }
             Ok(((.., write), Envelope { message, timeout_ms, skips_count, .. })) => {
