@@ -7,9 +7,9 @@
 The second holds two slots, lets one hold lapse, confirms the other, books several legs at once, and pages the
 manifest while sales go on.
 
-A write that times out may have gone through, or may yet. Sending it again is safe because it takes
-a slot only if it is free, and because it carries a token that is ours alone: if the first try
-went through, the second finds our own token in the slot.
+A write that times out may have gone through, or may yet. So each booking is an order with a token of
+its own, and is decided once: by the write that creates the key order/TOKEN. That is either the claim,
+or the write that closes the order before its buyer is told no. A late try then changes nothing.
 """
 
 import itertools
@@ -48,13 +48,22 @@ class Ledger:
                 time.sleep(0.1)
 
     def claim(self, slots: list[str], ours: str, lease: int | None = None) -> str:
-        """Takes all of the slots or none. Returns the booking that has them, which is `ours` if we do."""
+        """Takes all of the slots or none. Returns `ours`, or else the booking for which this order is refused for good."""
+        order = f"order/{json.loads(ours)['token']}"
         were_free, replies = self.insist(lambda client: client.transaction(
-            compare=[Create(slot) == 0 for slot in slots],
-            success=[Put(slot, ours, lease) for slot in slots],
-            failure=[Get(slot) for slot in slots],
+            compare=[Create(key) == 0 for key in [order, *slots]],
+            success=[Put(order, ours), *(Put(slot, ours, lease) for slot in slots)],
+            failure=[Get(key) for key in [order, *slots]],
         ))
-        return ours if were_free else next(value.decode() for rows in replies for value, _ in rows)
+        return ours if were_free else self.close(order, first_value(replies))
+
+    def close(self, order: str, holder: str) -> str:
+        """Decides an order for `holder`, unless it is decided already, and returns the decision.
+
+        Without this, a try that has timed out could still take the slots once they are free again.
+        """
+        was_open, replies = self.insist(lambda client: client.transaction([Create(order) == 0], [Put(order, holder)], [Get(order)]))
+        return holder if was_open else first_value(replies)
 
     def hold(self, slot: str, ours: str, seconds: int) -> bool:
         """Takes the slot for at least so many seconds. The cluster frees it after that, even if we have crashed."""
@@ -89,6 +98,10 @@ class Ledger:
                 return
             request.key = page.kvs[-1].key + b"\0"
             request.revision = request.revision or page.header.revision
+
+
+def first_value(replies) -> str:
+    return next(value.decode() for rows in replies for value, _ in rows)
 
 
 def booking(buyer: str) -> str:

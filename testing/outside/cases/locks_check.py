@@ -104,7 +104,7 @@ def check(plan: Row, rows: list[Row]) -> tuple[dict[str, list[str]], collections
     for key, calls in sent.items():
         last_use = {c["q"]["value"]: c["tag"] for c in calls}
         for c in calls:
-            if c["r"] and not c["json"]:
+            if c["r"]:
                 until = min([r for r, kv in versions[key] if not kv and r > c["rev"]], default=1 << 62)
                 late = [(r, kv["value"]) for r, kv in versions[key] if c["rev"] < r < until and last_use[kv["value"]] < c["tag"]]
                 judge("L8 no late value", not late, lambda: f"{late} after {brief(c)}")

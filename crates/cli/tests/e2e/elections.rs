@@ -397,7 +397,7 @@ impl Link {
 }
 
 /// One frame of HTTP/2. Its first three bytes are its length, and the next two its type and flags.
-async fn read_frame(from: &mut TcpStream) -> Vec<u8> {
+pub async fn read_frame(from: &mut (impl AsyncReadExt + Unpin)) -> Vec<u8> {
     let mut frame = vec![0; 9];
     within_limit("a frame", from.read_exact(&mut frame)).await.unwrap();
     frame.resize(9 + u32::from_be_bytes([0, frame[0], frame[1], frame[2]]) as usize, 0);

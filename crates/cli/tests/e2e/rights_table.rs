@@ -19,7 +19,7 @@ use crate::program::{TIME_LIMIT, etcdctl, eventually, init};
 use crate::tls::Certificates;
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Needs {
+pub enum Needs {
     /// No method needs as little: a caller that has only this lacks a valid certificate.
     Connection,
     Nothing,
@@ -63,7 +63,7 @@ fn paths_in(source: &'static str) -> impl Iterator<Item = &'static str> {
 }
 
 /// Every path that the sources declare, with its row.
-fn methods() -> impl Iterator<Item = (&'static str, Needs, &'static [u8])> {
+pub fn methods() -> impl Iterator<Item = (&'static str, Needs, &'static [u8])> {
     let sources = [
         include_str!("../../../etcd/src/method.rs"),
         include_str!("../../../server/src/api/own.rs"),
@@ -78,7 +78,7 @@ fn methods() -> impl Iterator<Item = (&'static str, Needs, &'static [u8])> {
 }
 
 /// Why a call was not served, or `None` if it was.
-async fn refusal(client: &Client, path: &'static str, request: &[u8]) -> Option<String> {
+pub async fn refusal(client: &Client, path: &'static str, request: &[u8]) -> Option<String> {
     let mut frame = BytesMut::zeroed(1);
     frame.put_u32(request.len() as u32);
     frame.put(request);

@@ -23,6 +23,8 @@ pub struct LinkConditions {
     /// While this is set, a connection stalls at its first full-sized packet, as it does on a path
     /// with a wrong MTU. Connections that carry only small messages go on.
     pub drops_large_packets: bool,
+    /// While this is set, every connection stalls.
+    pub is_cut: bool,
 }
 
 impl LinkConditions {

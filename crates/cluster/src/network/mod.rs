@@ -207,8 +207,9 @@ impl Links {
         self.closed.load(Relaxed)
     }
 
-    fn drops_large_packets(&self, from: usize, to: usize) -> bool {
-        self.sender(from).links[to].conditions.drops_large_packets
+    fn stalls_at(&self, bytes: usize, from: usize, to: usize) -> bool {
+        let conditions = &self.sender(from).links[to].conditions;
+        conditions.is_cut || (conditions.drops_large_packets && bytes >= PACKET_BYTES)
     }
 
     /// The most bytes that should cross a link as one piece.

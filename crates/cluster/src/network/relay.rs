@@ -15,7 +15,6 @@ use nix::sys::time::TimeSpec;
 use rustix::event::{PollFd, PollFlags};
 
 use super::Links;
-use super::link::PACKET_BYTES;
 
 pub(super) const CHUNK_BYTES_MAX: usize = 256 << 10;
 /// Stands for TCP's window. It is enough for 2 Gbit/s over a delay of 60 ms.
@@ -101,9 +100,7 @@ impl Relay {
             if chunk.bytes.is_empty() {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            if chunk.bytes.len() >= PACKET_BYTES
-                && self.links.drops_large_packets(self.from, self.to)
-            {
+            if self.links.stalls_at(chunk.bytes.len(), self.from, self.to) {
                 return Ok(Waiting::Until(Instant::now() + IDLE_PERIOD));
             }
             match (&*self.sink).write(&chunk.bytes[chunk.delivered..]) {

@@ -49,6 +49,7 @@ impl NetworkSettings {
             // TCP's fast retransmit repairs a lost packet in one round trip.
             stall_after_loss: self.round_trip,
             drops_large_packets: false,
+            is_cut: false,
         }
     }
 }

@@ -6,6 +6,9 @@
 use std::pin::Pin;
 use std::time::{Duration, Instant};
 
+use tidemark_core::Failure;
+use tidemark_kv::Refusal;
+use tokio::time::timeout_at;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 /// Completes when a client's patience is [ended](Patience::end).
@@ -32,6 +35,19 @@ impl Patience {
 
     pub fn given_up(&self) -> GivenUp {
         Box::pin(self.ended.clone().cancelled_owned())
+    }
+
+    /// Waits for something that changes nothing, but no longer than the client does.
+    pub async fn bound<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let work = self.ended.run_until_cancelled(work);
+        let outcome = match self.deadline {
+            Some((deadline, _)) => timeout_at(deadline.into(), work).await.ok().flatten(),
+            None => work.await,
+        };
+        outcome.unwrap_or_else(|| Err(Refusal::Cancelled.into()))
     }
 
     /// For how long the core may work on a request that begins now, unless the client has given up.

@@ -38,6 +38,11 @@ impl Audience {
     /// Vouching for a disk and taking a local backup are for when there is no majority. A node then goes by
     /// the policy that it last knew.
     pub async fn admit(self, backend: &Backend, requester: &Requester) -> Result<(), Failure> {
+        let verdict = self.judge(backend, requester);
+        requester.patience().cloned().unwrap_or_default().bound(verdict).await
+    }
+
+    async fn judge(self, backend: &Backend, requester: &Requester) -> Result<(), Failure> {
         if self == Self::Founders && requester.principal().is_application() {
             return Err(Refusal::NotAnOperator.into());
         }

@@ -120,5 +120,5 @@ async fn admit(audience: Audience, service: &Service, call: &mut Call) -> Result
     }
     let late = |_| Failure::Unavailable("the request did not arrive in time".to_owned());
     timeout(service.call_timeout, call.await_request()).await.map_err(late)??;
-    audience.admit(&service.backend, &call.requester().clone()).await
+    call.attend(async |who| audience.admit(&service.backend, &who).await).await
 }
