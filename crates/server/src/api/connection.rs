@@ -6,6 +6,7 @@
 
 pub(in crate::api) mod authority;
 mod lag;
+mod late_streams;
 pub(in crate::api) mod protocol_detection;
 pub(in crate::api) mod socket;
 pub(in crate::api) mod tables;

@@ -6,7 +6,8 @@
 //!   or more, so each such reply would take one system call, and its trailers another.
 //! - It has a budget for each turn, so that no client can keep the driver's thread from the others.
 //! - It follows its connection from [one thread to another](crate::api::placement).
-//! - It rewrites [a malformed header](crate::api::connection::authority) that some clients send.
+//! - It rewrites [a malformed header](crate::api::connection::authority) that some clients send, and the frames of
+//!   [late streams](crate::api::connection::late_streams).
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -23,6 +24,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::api::connection::authority::AuthorityFilter;
+use crate::api::connection::late_streams::LateStreams;
 use crate::moving::{Registration, tcp_of};
 use crate::net::tls::Stream;
 
@@ -51,6 +53,7 @@ struct State {
     unsent: Vec<u8>,
     is_write_blocked: bool,
     authorities: AuthorityFilter,
+    late_streams: LateStreams,
     /// What was read before h2 had the socket, and has yet to be given to it.
     unread: Bytes,
 }
@@ -103,6 +106,7 @@ impl Socket {
             unsent: Vec::new(),
             is_write_blocked: false,
             authorities: AuthorityFilter::new(),
+            late_streams: LateStreams::new(),
             unread: Bytes::new(),
         })))
     }
@@ -235,6 +239,10 @@ impl AsyncRead for Socket {
             return Poll::Pending;
         }
         let filled = buffer.filled().len();
+        buffer.put_slice(&state.late_streams.take(buffer.remaining()));
+        if buffer.filled().len() > filled {
+            return Poll::Ready(Ok(()));
+        }
         if state.unread.is_empty() {
             let mut stream = (&mut state.stream).take(READ_BYTES_MAX as u64);
             if Pin::new(&mut stream).poll_read(cx, buffer)?.is_pending() {
@@ -245,7 +253,16 @@ impl AsyncRead for Socket {
             let bytes = state.unread.len().min(buffer.remaining());
             buffer.put_slice(&state.unread.split_to(bytes));
         }
-        state.authorities.rewrite(&mut buffer.filled_mut()[filled..]);
+        let received = &mut buffer.filled_mut()[filled..];
+        state.authorities.rewrite(received);
+        let (has_ended, passed) = (received.is_empty(), state.late_streams.follow(received));
+        buffer.set_filled(filled + passed);
+        buffer.put_slice(&state.late_streams.take(buffer.remaining()));
+        if buffer.filled().len() == filled && !has_ended {
+            // Only a part of a header has come, and the read has left no waker.
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         Poll::Ready(Ok(()))
     }
 }
