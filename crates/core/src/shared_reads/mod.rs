@@ -94,11 +94,19 @@ struct Waiting<C> {
     sent: VecDeque<(u64, Vec<Read<C>>)>,
     sent_reads: usize,
     barriers: u64,
+    /// Whether the unsent reads must not wait any longer for the open barriers.
+    is_hurried: bool,
 }
 
 impl<C> Default for Waiting<C> {
     fn default() -> Self {
-        Self { unsent: Vec::new(), sent: VecDeque::new(), sent_reads: 0, barriers: 0 }
+        Self {
+            unsent: Vec::new(),
+            sent: VecDeque::new(),
+            sent_reads: 0,
+            barriers: 0,
+            is_hurried: false,
+        }
     }
 }
 
@@ -166,6 +174,18 @@ impl<C> SharedReads<C> {
         self.limit.note_full(self.open);
     }
 
+    /// Whether any read waits for a barrier to be sent. The host must then [hurry](Self::hurry) it within a tick.
+    pub fn has_unsent(&self) -> bool {
+        self.waiting.iter().any(|it| !it.unsent.is_empty())
+    }
+
+    /// Makes a barrier due for those reads. An open one can take an election timeout to fail, and nothing looks at their deadlines here.
+    pub fn hurry(&mut self) {
+        for waiting in &mut self.waiting {
+            waiting.is_hurried = !waiting.unsent.is_empty();
+        }
+    }
+
     /// A barrier that is due, as a call whose answer `client_for` will bring to [`Self::finish_barrier`].
     ///
     /// It soon gives up, since only the core can end a single read whose client has left or whose time is up.
@@ -182,6 +202,7 @@ impl<C> SharedReads<C> {
         let reads: Vec<_> = waiting.unsent.drain(..count).collect();
         let rows = NamedRows::of(reads.iter().map(|it| &*it.request)).into();
         let timeout_ticks = reads.iter().map(|it| it.timeout_ticks).fold(ELECTION_TICKS, u64::min);
+        waiting.is_hurried &= !waiting.unsent.is_empty();
         waiting.barriers += 1;
         waiting.sent_reads += reads.len();
         waiting.sent.push_back((waiting.barriers, reads));
@@ -287,7 +308,8 @@ impl<C> Waiting<C> {
     }
 
     fn is_barrier_due(&self) -> bool {
-        self.unsent.len() >= BARRIER_READS_MAX
+        self.is_hurried
+            || self.unsent.len() >= BARRIER_READS_MAX
             || is_worth_a_round(BARRIERS_PER_ROUND * self.unsent.len(), self.sent_reads)
     }
 }

@@ -184,3 +184,16 @@ fn a_flood_that_a_thread_cannot_serve_is_refused_and_does_not_stay_in_the_socket
     assert!(unread < 1000 && thread.reads.open < 1000, "{unread} and {}", thread.reads.open);
     assert!(served > 80_000, "{served}");
 }
+
+#[test]
+fn a_read_behind_a_large_open_barrier_gets_its_own_when_it_is_hurried() {
+    let mut thread = Thread::new();
+    thread.receive(1, 200);
+    assert_eq!(thread.barriers().len(), 1);
+    for _ in 0..2 {
+        thread.receive(2, 1);
+        assert!(thread.barriers().is_empty() && thread.reads.has_unsent());
+        thread.reads.hurry();
+        assert!(thread.barriers().len() == 1 && !thread.reads.has_unsent());
+    }
+}

@@ -1,5 +1,6 @@
 //! Runs the core's [`SharedReads`] on each client thread.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidemark_core::{Answer, BarrierId, NewCall, Outcome, SharedReads};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::sleep_until;
 
 use crate::api::backend::Backend;
 use crate::api::call::caller::{Caller, Terms};
@@ -47,7 +49,7 @@ impl Reads {
                 backend: Arc::clone(backend),
                 metrics: Arc::clone(metrics),
             });
-            placement.clone().spawn(thread, Box::pin(Arc::clone(&reads).serve()));
+            placement.clone().spawn(thread, Box::pin(Arc::clone(&reads).serve(tick)));
             reads
         };
         Self {
@@ -71,10 +73,12 @@ impl Reads {
 
 impl OfThread {
     /// It runs after the connections that were ready with the one that woke it, so all their reads share a barrier.
-    async fn serve(self: Arc<Self>) {
+    async fn serve(self: Arc<Self>, tick: Duration) {
         let (mut barriers, mut outcomes) = (FuturesUnordered::new(), Vec::new());
         let (gates, mut times_full) = (&self.backend.status.gates, 0);
-        let mut has_work = false;
+        let (mut has_work, mut has_unsent) = (false, false);
+        let mut next_hurry = Instant::now();
+        let mut timer = pin!(sleep_until(next_hurry.into()));
         loop {
             let mut answered = None;
             if has_work {
@@ -85,6 +89,7 @@ impl OfThread {
                     biased;
                     Some(barrier) = barriers.next() => answered = Some(barrier),
                     () = self.arrived.notified() => {}
+                    () = &mut timer, if has_unsent => {}
                 }
             }
             let (mut reads, now) = (self.reads.lock(), self.started.elapsed());
@@ -94,6 +99,11 @@ impl OfThread {
             }
             if gates.was_full_since(&mut times_full) {
                 reads.note_host_full();
+            }
+            if has_unsent && next_hurry <= self.started + now {
+                reads.hurry();
+                next_hurry = self.started + now + tick;
+                timer.as_mut().reset(next_hurry.into());
             }
             while let Some(barrier) = reads.next_barrier(|id| {
                 let (answer, answered) = oneshot::channel();
@@ -105,7 +115,7 @@ impl OfThread {
             if reads.has_work() {
                 abort_on_panic(|| reads.take_turn(&self.backend.store.view(), now, &mut outcomes));
             }
-            has_work = reads.has_work();
+            (has_work, has_unsent) = (reads.has_work(), reads.has_unsent());
             drop(reads);
             let now = Instant::now();
             for outcome in outcomes.drain(..) {
