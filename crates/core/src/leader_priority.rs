@@ -64,6 +64,10 @@ impl LeaderPriority {
     pub fn tick(&mut self, replica: &Replica, outbox: &mut Outbox) -> Vec<DiskId> {
         if !replica.is_leader() {
             self.auction = None;
+            if replica.leader().is_some() {
+                // Any hand-over has succeeded.
+                self.takes_bids_from = Duration::ZERO;
+            }
             if self.own > 0 {
                 self.follow(replica, outbox);
             }

@@ -381,6 +381,27 @@ fn leadership_goes_to_the_highest_priority_and_no_write_fails() {
 }
 
 #[test]
+fn a_preferred_node_that_restarts_just_after_a_hand_over_is_soon_given_the_lead_again() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [former, preferred, other] = world.leader_first();
+        prefer(world, preferred, 5)?;
+        world.run_for(15 * SECOND)?;
+        require!(world.leader() == Some(preferred), Liveness, "it does not lead");
+        super::recovery::switch_off(world, &[preferred])?;
+        world.until("another leads", |it| it.leader().is_some())?;
+        let id = world.node(former).identity().disk;
+        while world.leader() != Some(former) {
+            let call = world.call(other, tidemark_core::Operation::MoveLeader(id));
+            drop(world.answer_to(call)?);
+        }
+        world.boot(preferred)?;
+        world.run_for(20 * SECOND)?;
+        require!(world.leader() == Some(preferred), Liveness, "it has not got the lead back");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_preferred_node_that_is_too_slow_to_lead_rests_before_it_asks_again() {
     heals(&Plan::plain(Strict, 3), |world| {
         let [_, preferred, _] = world.leader_first();
