@@ -33,11 +33,22 @@ pub(crate) enum ChangeOutcome {
 }
 
 pub(crate) fn change_membership(leader: &mut Replica, change: Change) -> ChangeOutcome {
+    if moves_own_seat(leader, &change) && (leader.is_handing_over() || leader.hand_over(None)) {
+        return ChangeOutcome::Busy;
+    }
     match leader.change_membership(change) {
         Ok(next) => ChangeOutcome::Proposed(next.position, Reply::Members(next.into())),
         Err(ChangeError::Busy) => ChangeOutcome::Busy,
         Err(error) => ChangeOutcome::Failed(refusal(&error, &leader.identity().membership)),
     }
+}
+
+/// A leader leaves that change to its successor. The others stop calling its old address as they adopt the change, so it
+/// would never hear that they have, and could not answer.
+fn moves_own_seat(leader: &Replica, change: &Change) -> bool {
+    let Change::Move { id, peer_address } = change else { return false };
+    let is_taken = leader.identity().membership.seats().any(|(_, it)| it == peer_address);
+    is_led_by(leader, *id) && !is_taken
 }
 
 /// Gives etcd's error wherever it has one.

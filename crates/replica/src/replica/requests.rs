@@ -43,11 +43,15 @@ impl Replica {
     ///
     /// It proposes nothing behind its own promotion of a third voter until that has committed. If a power cut
     /// left such an entry on the third alone, the other two would [wait](crate::safety::quorum::awaited_third).
+    /// Nor does it behind its own removal, since it would then hear of no later commit.
     pub fn may_propose(&self) -> bool {
         let is_own_third =
             |next: &Membership| next.position.term == self.term() && next.voters().count() == 3;
+        let is_own_removal =
+            |next: &Membership| next.position.term == self.term() && !next.is_voter(self.cx.disk());
         self.is_leader()
             && !self.is_handing_over()
+            && !self.cx.identity.pending.iter().any(is_own_removal)
             && !promotion::has_last_entry(&self.cx)
             && !self.cx.pending_joint().is_some_and(is_own_third)
     }

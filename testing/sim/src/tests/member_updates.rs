@@ -97,3 +97,40 @@ fn a_member_that_is_moved_by_mistake_and_back_while_it_is_away_votes_again() {
         });
     }
 }
+
+#[test]
+fn a_leader_that_is_told_to_move_its_own_seat_has_a_successor_do_that() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, ..] = world.come_to_rest::<3>()?;
+        let (id, term) =
+            (seat_of(world, leader).expect("it is a member"), world.node(leader).term());
+        let call = world.call(leader, move_to(id, 3));
+        let answer = world.answer_to(call)?;
+        require!(answer.is_ok(), Liveness, "the move has failed: {answer:?}");
+        let membership = world.history.membership().expect("it has changed");
+        require!(membership.position.term > term, Liveness, "the leader has moved itself");
+        world.operator.configure_spare(3, membership, &mut world.rng);
+        world.boot(3)?;
+        await_vote(world, id, 3)
+    });
+}
+
+#[test]
+fn a_leader_that_removes_itself_knows_the_outcome_of_each_write_of_its_clients() {
+    heals(&Plan::plain(Strict, 5), |world| {
+        let [leader, ..] = world.come_to_rest::<5>()?;
+        let id = seat_of(world, leader).expect("it is a member");
+        world.call(leader, Operation::Change(Change::Remove(id)));
+        let mut calls = Vec::new();
+        for _ in 0..40 {
+            calls.push(world.request(leader, RequestKind::Put));
+            world.run_for(TICK / 20)?;
+        }
+        for call in calls {
+            let answer = world.answer_to(call)?;
+            let is_unknown = matches!(answer, Err(tidemark_core::Failure::OutcomeUnknown(_)));
+            require!(!is_unknown, Liveness, "a put has ended as {answer:?}");
+        }
+        Ok(())
+    });
+}
