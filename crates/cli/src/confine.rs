@@ -15,7 +15,7 @@ use anyhow::{Context, bail};
 use landlock::{
     ABI, AccessFs, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr,
 };
-use rustix::fs::{CWD, FileType, Mode, OFlags, fstat, openat, readlinkat};
+use rustix::fs::{CWD, FileType, Mode, OFlags, fstat, mkdirat, openat, readlinkat};
 use tempfile::TempDir;
 use tidemark_server::config::is_default_runtime_dir;
 
@@ -54,7 +54,7 @@ pub fn root_to_node(data_dir: &Path, runtime_dir: &Path) -> anyhow::Result<Optio
     let runtime_dir = shared.unwrap_or(runtime_dir);
     // Whoever needs a directory that cannot be made says so.
     let scratch = TempDir::new().ok();
-    _ = [data_dir, runtime_dir].map(fs::create_dir_all);
+    _ = [data_dir, runtime_dir].map(create_by_roots_links);
     for dir in written.iter().map(|it| &**it).chain([runtime_dir]) {
         match open_by_roots_links(CWD, dir, 0) {
             Ok(opened) => rules = rules.add_rule(PathBeneath::new(opened, writes))?,
@@ -70,6 +70,17 @@ pub fn root_to_node(data_dir: &Path, runtime_dir: &Path) -> anyhow::Result<Optio
     }
     rules.restrict_self()?;
     Ok(scratch)
+}
+
+/// Creates a directory and its parents, and follows only the links that root has made.
+fn create_by_roots_links(path: &Path) -> io::Result<()> {
+    let mut reached = open_by_roots_links(CWD, Path::new("."), 0)?;
+    for name in path {
+        // If that has failed for another reason than that the name exists, the opening fails too.
+        _ = mkdirat(&reached, name, Mode::RWXU);
+        reached = open_by_roots_links(reached.as_fd(), Path::new(name), 0)?;
+    }
+    Ok(())
 }
 
 /// Opens a path, and follows only the links that root has made.

@@ -223,6 +223,19 @@ async fn root_follows_no_link_that_a_user_plants_while_it_restores() {
     assert_says(&said.unwrap_err(), "Permission denied");
 }
 
+#[tokio::test]
+async fn root_creates_no_directory_where_a_users_link_leads() {
+    let Some(mut cluster) = plan_in_a_users_folder() else { return };
+    let (roots, node) = (cluster.dir.path().join("roots"), &mut cluster.nodes[0]);
+    fs::create_dir(&roots).unwrap();
+    let link = node.data_dir.join("link");
+    symlink(&roots, &link).unwrap();
+    lchown(&link, Some(NOBODY), Some(NOBODY)).unwrap();
+    node.spec.data_dir = link.join("planted");
+    node.restore(&roots).await.unwrap_err();
+    assert!(!roots.join("planted").exists());
+}
+
 /// Runs `tidemark` as on a kernel without Landlock. Returns whether it succeeded, and its errors.
 fn without_landlock(arguments: &str) -> (bool, String) {
     use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
