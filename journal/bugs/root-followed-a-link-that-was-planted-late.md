@@ -13,6 +13,6 @@ Opening every file without following links would not have covered RocksDB. A mou
 
 On a kernel without Landlock the command at first only warned. It now refuses: see `without_landlock_root_changes_nothing_in_a_users_folder_and_says_how_to_go_on`.
 
-**Still open** The user can still have root create an empty directory, and a node that root *serves* there is not confined.
+**Still open** A node that root *serves* there [is not confined](../decisions/781-what-a-node-cannot-know-of-rights.md).
 
 **Cost** One small library. Such a command refuses a path that leads through a user's link. A restore that fails early may leave an empty `DIR`.

@@ -254,8 +254,10 @@ mod tests {
             ..Default::default()
         };
         let rows = pb::RangeResponse { kvs: vec![pb::KeyValue::default()], ..Default::default() };
-        let (mut txn, mut reply) =
-            (ask(Op::RequestRange(Default::default())), answer(Response::ResponseRange(rows)));
+        let (mut txn, mut reply) = (
+            ask(Op::RequestRange(pb::RangeRequest::default())),
+            answer(Response::ResponseRange(rows)),
+        );
         for _ in 0..50 {
             let replies = vec![batch::Reply { number: 0, reply: Some(Reply::Txn(reply.clone())) }];
             let bytes = batch::BatchResponse { replies, ..Default::default() }.encode_to_vec();

@@ -45,7 +45,6 @@ use tidemark_mutant::mutant;
 use crate::context::Context;
 use crate::entry::Encoder;
 use crate::evaluate::{Evaluated, evaluate, evaluate_surveyed};
-use crate::ops::contender::join;
 use crate::prefetch::chunks::Chunks;
 use crate::prefetch::{Lists, Needs, Prepared, Rows, have_one_length};
 use crate::request::authorise::{Judged, SequencedPolicy};
@@ -456,7 +455,7 @@ impl Sequencer {
     fn check_join(&self, request: &RequestRef<'_>) -> Result<(), Refusal> {
         mutant!(JoinAfterRetryHasLeft => return Ok(()));
         let is_late = |(key, seen)| seen < revision(self.contenders.unused_since(key));
-        if join(request).is_some_and(is_late) { Err(Refusal::PastRevision) } else { Ok(()) }
+        if request.as_join().is_some_and(is_late) { Err(Refusal::PastRevision) } else { Ok(()) }
     }
 
     /// Rows that were read for another term's sequencer are never evaluated.

@@ -232,7 +232,7 @@ def sales(rig: Rig) -> str:
     left_at = {revision: CAPACITY - sold for sold, revision in enumerate(sorted(stored.values()), 1)}
     told: collections.Counter[str] = collections.Counter()
     for stream, asked in streams:
-        if stream.status == "OK" or "not applied" in stream.status:
+        if stream.status == "OK" or "not applied" in stream.status or "refused_from" in stream.status:
             stream.finish()
         for number, (order, bound) in asked.items():
             if (reply := stream.replies.get(number)) is None:

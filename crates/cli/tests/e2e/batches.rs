@@ -173,7 +173,10 @@ async fn a_stream_that_ends_has_answered_each_request_or_has_said_that_it_is_not
             .concat()
             .into(),
     );
-    assert_says(&garbled.end().await.unwrap_err().to_string(), "no BatchRequest; not applied");
+    assert_says(
+        &garbled.end().await.unwrap_err().to_string(),
+        "no BatchRequest; a write without a reply",
+    );
     assert!(garbled.refused_from == Some(1) && matches!(garbled.replies[&0], Reply::Put(_)));
 
     let (mut stream, mut sent) = (Stream::open(&cluster.nodes[follower]).await, 0);
@@ -188,7 +191,8 @@ async fn a_stream_that_ends_has_answered_each_request_or_has_said_that_it_is_not
             Err(why) => break why,
         }
     };
-    assert!(ended.certainly_not_applied(), "{ended}");
+    assert_says(&ended.to_string(), "Unavailable");
+    assert!(!ended.certainly_not_applied(), "{ended}");
     assert!(stream.replies.keys().copied().eq(0..stream.refused_from.unwrap()));
     assert!(cluster.nodes[follower].exit().await.success());
     let client = connect(&cluster.nodes[leader]);

@@ -447,6 +447,38 @@ async fn the_client_has_its_users_rights_and_logs_in_again_when_its_token_ends()
     assert_says(&refusal(client.add(take(1)).await.unwrap_err()), "permission denied");
 }
 
+/// Its certificate is that of a user who may do more.
+#[tokio::test]
+async fn the_client_acts_as_the_user_of_its_password_once_users_are_turned_on() {
+    let certificates = Certificates::new();
+    let mut cluster = Cluster::plan(1, "127.0.0.1", &certificates.for_clients());
+    let operator = certificates.as_client("operator");
+    cluster.start_new(&operator).await;
+    let mut config = config(&cluster);
+    (config.tls, config.login) = (Some(certificates.dialler("reports")), SALES.parse().ok());
+    let client = Client::new(config);
+    open(&client).await;
+    let lines = [
+        "role add root",
+        "user add root:secret",
+        "user grant-role root root",
+        "user add reports:secret",
+        "user grant-role reports root",
+        &format!("user add {SALES}"),
+        "role add seller",
+        "role grant-permission seller readwrite slot/ --prefix",
+        "user grant-role sales seller",
+        "auth enable",
+    ];
+    let at = format!("https://{}", cluster.nodes[0].client);
+    for line in lines {
+        etcdctl(&at, &format!("{operator} {line}")).await.unwrap();
+    }
+    let denial = client.put(put("fare".to_owned(), 1)).await.unwrap_err();
+    assert_says(&denial.to_string(), "permission denied");
+    open(&client).await;
+}
+
 #[tokio::test]
 async fn the_client_speaks_tls_and_says_why_it_cannot_connect() {
     let certificates = Certificates::new();

@@ -194,7 +194,7 @@ async fn no_write_lands_that_was_given_up_at_a_member_or_a_standby_that_is_cut_o
 /// These describe the node itself, or are how an operator changes what it is.
 const ALWAYS_ANSWERED: &str = "Status Alarm Defragment Check Init Vouch Order Backup";
 
-/// Requires that the node sends every other call elsewhere, but for the `exceptions`, which it answers as it last knew.
+/// Requires that the node sends every other call elsewhere, but for the `exceptions`, which it answers as it last knew or refuses for good.
 async fn assert_knows_that_it_cannot_serve(node: &Node, exceptions: &str) {
     let client = Client::new(&node.client).with_timeout(TIME_LIMIT);
     eventually("a connection", async || client.connect().await).await;
@@ -230,8 +230,8 @@ async fn a_removed_node_sends_every_call_elsewhere() {
     let (leader, removed) = (cluster.leader().await, &cluster.nodes[cluster.follower().await]);
     let remove = format!("member remove {:x}", removed.status().await.member_id);
     eventually("its removal", async || etcdctl(&cluster.nodes[leader].client, &remove).await).await;
-    removed.await_status("no seat", |it| !it.ready && it.members.len() == 2).await;
-    assert_knows_that_it_cannot_serve(removed, "Login MemberList").await;
+    removed.await_reason("not a member").await;
+    assert_knows_that_it_cannot_serve(removed, "Login MemberList Watch HashKV").await;
 }
 
 #[tokio::test]

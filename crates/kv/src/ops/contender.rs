@@ -5,7 +5,6 @@ use tidemark_etcd::pb::Compare;
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 
 use crate::ops::op::{Op, Put, Txn};
-use crate::request::request_ref::{Body, RequestRef};
 use crate::rows::span::Span;
 
 /// The key with which the holder of `lease` contends for the lock or the election `name`.
@@ -42,13 +41,9 @@ pub fn unused_since(key: &Bytes, revision: i64) -> Vec<Compare> {
     vec![compare(CompareResult::Equal, 0), compare(CompareResult::Less, revision + 1)]
 }
 
-/// The key and the revision of a [join](unused_since), if `request` is one.
-pub(crate) fn join<'a>(request: &RequestRef<'a>) -> Option<(&'a [u8], i64)> {
-    let Body::Op(Op::Txn(Txn { compare: [absent, older], success: [Op::Put(put), ..], .. })) =
-        request.body
-    else {
-        return None;
-    };
+/// The key and the revision of a [join](unused_since), if `txn` is one.
+pub(crate) fn join<'a>(txn: &Txn<'a>) -> Option<(&'a [u8], i64)> {
+    let ([absent, older], [Op::Put(put), ..]) = (txn.compare, txn.success) else { return None };
     let is_recipe = (absent.result, absent.number, older.result)
         == (CompareResult::Equal, 0, CompareResult::Less)
         && [absent, older]

@@ -21,7 +21,6 @@ use super::{Needs, Rows};
 use crate::entry::Encoder;
 use crate::entry::frame::Frame;
 use crate::evaluate::{Evaluated, evaluate};
-use crate::ops::contender::join;
 use crate::ops::op::Op;
 use crate::prefetch::chunks::{Chunks, SHARED_BYTES_MAX};
 use crate::request::answer::Answer;
@@ -130,7 +129,7 @@ impl Lists {
     ) -> Option<Prepared> {
         if !request.is_plain_write
             || request.lowest_named_revision(revision(at)).is_some()
-            || join(request).is_some()
+            || request.as_join().is_some()
         {
             return None;
         }

@@ -9,6 +9,7 @@ use bumpalo::Bump;
 
 use crate::auth::Principal;
 use crate::ops::add::Add;
+use crate::ops::contender::join;
 use crate::ops::op::{Delete, Op, Put, Range, Txn};
 use crate::{Command, Request};
 
@@ -47,6 +48,11 @@ impl<'a> RequestRef<'a> {
             is_plain_write: request.is_plain_write(),
             is_serializable: request.is_serializable(),
         }
+    }
+
+    /// Its key and its revision, if it is a contender's [join](crate::unused_since).
+    pub fn as_join(&self) -> Option<(&'a [u8], i64)> {
+        if let Body::Op(Op::Txn(txn)) = &self.body { join(txn) } else { None }
     }
 
     pub fn follows_attachments(&self) -> bool {

@@ -13,6 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
 use http::request::Parts;
+use tidemark_core::Failure;
 
 use super::budget::Account;
 use super::call::{Call, Outgoing};
@@ -48,9 +49,7 @@ impl Dispatcher {
         mut respond: SendResponse<Outgoing>,
         receiving: &mut Receiving,
     ) -> bool {
-        if is_cancelled(&mut respond) {
-            return true;
-        }
+        let is_cancelled = is_cancelled(&mut respond);
         let (head, body) = request.into_parts();
         let method = MethodId::of(head.uri.path());
         let requester = self.credentials.requester(head.uri.path(), &head.headers);
@@ -63,10 +62,16 @@ impl Dispatcher {
             || route::no_room(&head, &self.service),
             &self.service.metrics,
         );
-        if call.is_none() {
+        let Some(call) = call else {
             self.service.backend.status.gates.note_full();
+            return false;
+        };
+        if is_cancelled {
+            call.fail(&Failure::Abandoned, &self.service.metrics);
+        } else {
+            self.begin(call, &head, receiving);
         }
-        call.map(|call| self.begin(call, &head, receiving)).is_some()
+        true
     }
 
     fn begin(self: &Arc<Self>, mut call: Call, head: &Parts, receiving: &mut Receiving) {

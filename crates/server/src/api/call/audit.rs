@@ -192,7 +192,7 @@ impl Branch {
 #[cfg(test)]
 mod tests {
     use tidemark_etcd::pb::response_op::Response;
-    use tidemark_etcd::pb::{DeleteRangeResponse, ResponseOp, TxnResponse};
+    use tidemark_etcd::pb::{DeleteRangeResponse, ResponseHeader, ResponseOp, TxnResponse};
     use tidemark_kv::auth::Principal;
 
     use super::*;
@@ -205,7 +205,7 @@ mod tests {
         };
         let deleted = DeleteRangeResponse {
             deleted: 1200,
-            header: Some(Default::default()),
+            header: Some(ResponseHeader::default()),
             ..Default::default()
         };
         let innermost = reply(Response::ResponseDeleteRange(deleted));

@@ -1,7 +1,7 @@
 //! Keeps a call that crosses a stopping node's last GOAWAY from ending the whole connection.
 //!
 //! h2 sends that GOAWAY when the client has answered its ping, and ignores the frames of all later streams, except for
-//! their WINDOW_UPDATE. It takes that for a breach of the protocol, and drops every open call. gRPC's C core sends one with
+//! their `WINDOW_UPDATE`. It takes that for a breach of the protocol, and drops every open call. gRPC's C core sends one with
 //! each call, and its answer to a ping overtakes calls that it has begun. So such frames are given a type that h2 ignores.
 
 use crate::api::connection::authority::{HEADERS, PREFACE};

@@ -136,7 +136,9 @@ fn a_creator_whose_key_a_guest_has_won_with_has_an_unknown_outcome() {
     }
     let held_up = world.take_tasks();
     assert!(begin(&world, lock).outcome.get().unwrap().is_ok());
-    held_up.into_iter().for_each(|task| world.spawn(task));
+    for task in held_up {
+        world.spawn(task);
+    }
     cancel(&world, &first);
     assert!(matches!(first.outcome.get(), Some(Err(Failure::OutcomeUnknown(_)))));
     assert_eq!(world.state().queue().len(), 1);
