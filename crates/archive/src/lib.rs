@@ -22,6 +22,7 @@ mod format;
 mod later_logins;
 mod ledger;
 mod location;
+mod promotion;
 mod runs;
 mod seal;
 pub mod snapshot;

@@ -29,8 +29,6 @@ use crate::{format, sweep};
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A month's runs then need five levels of pages, and a manifest has about 12 KB.
 const PAGE_SPANS: usize = 64;
-/// A claim loses only against a live writer, or while listings are late.
-const CLAIM_TRIES_MAX: usize = 50;
 /// A writer's threads for TLS.
 const THREADS: usize = 2;
 
@@ -81,29 +79,14 @@ impl Writer {
         Some(self.archive.stored(id).ok()?.listing().source)
     }
 
+    /// What it writes to.
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
     /// The claim of the cluster that has the archive, if a promotion has made that and the archive can be read.
     pub fn claim_of_owner(&self) -> Option<Claim> {
         self.archive.newest(None).ok()??.claim
-    }
-
-    /// Gives the archive to a cluster that a promotion is about to make. Returns the newest manifest, which is
-    /// another cluster's if the claim has no right to it.
-    pub fn claim(&self, claim: &Claim) -> Result<Manifest, ArchiveError> {
-        let mut created = None;
-        for _ in 0..CLAIM_TRIES_MAX {
-            let newest = self.archive.newest(created)?.unwrap_or_default();
-            let next =
-                newest.claimed_by(claim, unix_millis()).filter(|_| !newest.is_of(claim.cluster_id));
-            let Some(next) = next else { return Ok(newest) };
-            self.archive.bucket.check_creates()?;
-            let stored = format::seal_manifest(&next, &self.archive.seal);
-            created = self
-                .archive
-                .bucket
-                .create(&format::manifest_name(next.number), stored)?
-                .then_some(next);
-        }
-        Err(ArchiveError::Refused("another cluster keeps writing to it".to_owned()))
     }
 
     /// Archives `ledger` until `outcome` has one. That is asked after each event, and every 25 ms.

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use futures_util::future::join_all;
 use tidemark_core::promotion::{Order, Promotion, Report, Stage, Step};
+use tidemark_core::status::Role;
 use tidemark_etcd::{CallError, Client, Code};
 use tidemark_replica::Handover;
 use tidemark_server::api::own::{PROMOTE, PromoteMessage};
 use tidemark_server::config::Address;
 use tidemark_task::{errln, outln};
 
-use crate::endpoints::{Endpoints, statuses};
+use crate::endpoints::{Endpoints, status, statuses};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -20,8 +21,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
 /// A wait is shown once it has lasted so long.
 const QUIET_TIME: Duration = Duration::from_secs(2);
-/// A standby takes this long to notice that its source is lost. So the old cluster counts as alive only after that.
-const REFUSAL_TIME: Duration = Duration::from_secs(4);
 /// Once a majority serves, the others are given so long before they are named.
 const STRAGGLERS_TIME: Duration = Duration::from_secs(10);
 
@@ -66,7 +65,6 @@ impl Run {
         let mut moved_at = began;
         loop {
             let answers = self.round().await?;
-            let may_pass = self.promotion.is_forced() && !self.promotion.may_have_taken_effect();
             match self.promotion.step(&answers) {
                 Ok(Step::Serves(handover)) => return Ok(handover),
                 Ok(Step::Next) => moved_at = Instant::now(),
@@ -79,9 +77,6 @@ impl Run {
                     }
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }
-                Err(_) if may_pass && began.elapsed() < REFUSAL_TIME.min(timeout) => {
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                }
                 Err(why) => return Err(format!("refused: {why}")),
             }
         }
@@ -90,11 +85,13 @@ impl Run {
     /// Sends each standby its order. The error is a refusal.
     async fn round(&mut self) -> Result<Vec<Result<Report, String>>, String> {
         let count = self.clients.len();
-        let asked = self
-            .clients
-            .iter()
-            .enumerate()
-            .map(|(at, it)| ask(it, self.promotion.order(at, count)));
+        let asked = self.clients.iter().enumerate().map(async |(at, client)| {
+            let answer = ask(client, self.promotion.order(at, count)).await;
+            let Some(handover) = self.promotion.beginning().filter(|_| answer.is_err()) else {
+                return answer;
+            };
+            report_of_voter(client, handover).await.map_or(answer, Ok)
+        });
         let answers = join_all(asked).await.into_iter().collect::<Result<Vec<_>, _>>()?;
         for warning in answers.iter().flatten().filter_map(|it| it.warning.as_ref()) {
             self.say(format!("WARNING: {warning}."));
@@ -114,7 +111,10 @@ impl Run {
     async fn conclude(&mut self, Handover { successor, last, is_forced }: &Handover) -> Result<()> {
         let deadline = Instant::now() + STRAGGLERS_TIME;
         let late = loop {
-            let answers = self.round().await.unwrap_or_default();
+            let answers =
+                self.round().await.unwrap_or_else(|why| vec![Err(why); self.clients.len()]);
+            // The successor serves, whatever becomes of the others.
+            drop(self.promotion.step(&answers));
             let is_late = |it: &&Result<Report, String>| {
                 !it.as_ref().is_ok_and(|it| it.stage == Stage::Voter { is_ready: true })
             };
@@ -166,7 +166,11 @@ impl Run {
 
 /// The outer error is a refusal, and the inner one a reason to ask again.
 async fn ask(client: &Client, order: Order) -> Result<Result<Report, String>, String> {
-    let timeout = if matches!(order, Order::Claim(_)) { CLAIM_TIMEOUT } else { CALL_TIMEOUT };
+    let timeout = if matches!(order, Order::Claim(_) | Order::Prepare(_)) {
+        CLAIM_TIMEOUT
+    } else {
+        CALL_TIMEOUT
+    };
     let request =
         PromoteMessage { json: serde_json::to_vec(&order).expect("it has a JSON form").into() };
     let (client, at) = (client.with_timeout(timeout), client.address());
@@ -192,6 +196,21 @@ async fn ask(client: &Client, order: Order) -> Result<Result<Report, String>, St
             Ok(Err(format!("no answer from {at} ({why})")))
         }
     }
+}
+
+/// What its public status says of a node that refuses an order, unless that is no voter of this successor. A forced successor
+/// serves no user but root, although another may have the right to make it.
+async fn report_of_voter(client: &Client, handover: &Handover) -> Option<Result<Report, String>> {
+    let status = match status(client.clone()).await {
+        Ok(status) => status,
+        Err(why) => return Some(Err(format!("no answer from {} ({why})", client.address()))),
+    };
+    let successor = &handover.successor;
+    let is_voter = status.role != Role::Standby && status.cluster_id == successor.cluster_id;
+    let candidate =
+        successor.voters.iter().find(|it| is_voter && *it.name == *status.name)?.clone();
+    let (found, stage) = (Some(handover.clone()), Stage::Voter { is_ready: status.ready });
+    Some(Ok(Report { candidate, ballot: 0, time_of_day: 0, found, stage, warning: None }))
 }
 
 /// A standby that listens on every address of its machine is given the one by which the operator has reached it.

@@ -141,6 +141,7 @@ pub fn replica_config(seed: u64) -> Config {
         host: tidemark_replica::Host::default(),
         join: false,
         record: None,
+        joined: None,
         has_data_set_aside: false,
         listen_ticks: 0,
         newest_version: tidemark_replica::ClusterVersion::NEWEST,

@@ -95,14 +95,22 @@ impl OwnCluster {
     }
 
     pub fn judge(&self, state: &ReadableState) -> Result<Origin, StoreError> {
+        let applied = state.progress().position.index;
         let claim = |stored: tidemark_kv::Membership| {
-            let membership = Membership::decode(&stored.payload).ok()?;
+            let membership = self.in_force(Membership::decode(&stored.payload).ok()?, applied);
             let (cluster_id, root) = (membership.cluster_id()?, membership.lineage()?.root);
             Some(Claim { index: stored.index, cluster_id, root })
         };
         let claims: Vec<_> = state.all_memberships()?.into_iter().filter_map(claim).collect();
         let has_gap = state.may_have_lost_membership() || !state.missing_spans().is_empty();
-        Ok(self.judge_claims(&claims, state.progress().position.index, has_gap))
+        Ok(self.judge_claims(&claims, applied, has_gap))
+    }
+
+    /// A last entry stands for the successor that it names, if that is our cluster.
+    fn in_force(&self, membership: Membership, applied: Index) -> Membership {
+        let joined =
+            membership.successor().map(|it| it.cluster_id).filter(|it| self.ids.contains(it));
+        if joined.is_some() { membership.in_force(applied, joined) } else { membership }
     }
 
     fn judge_claims(&self, claims: &[Claim], applied: Index, has_gap: bool) -> Origin {

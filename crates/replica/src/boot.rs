@@ -17,7 +17,7 @@
 
 use bytes::Bytes;
 use tidemark_kv::Opening;
-use tidemark_log::{Copied, Found, Meta, Mode, Position, Term, Verdict};
+use tidemark_log::{Copied, Found, Index, Meta, Mode, Position, Term, Verdict};
 use tidemark_mutant::mutant;
 
 use crate::address::is_same_address;
@@ -108,7 +108,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         Identity::decode(host)?
     };
     let copied = sign_of_copy(found);
-    stay_in_cluster_of_state(&mut identity, &state);
+    stay_in_cluster_of_state(&mut identity, &state, config.joined);
 
     if identity.name != config.name && copied.is_none() {
         return Err(BootError::OtherName(identity.name));
@@ -306,12 +306,13 @@ fn is_known_to_be_old(rejoin: Option<Rejoin>, copied: Option<&Copied>) -> bool {
 ///
 /// C's log volume fails to mount, while its state holds sales that a seed lacks. If C counted as
 /// empty, the cluster that is made from that seed would admit it, and C would drop that state unasked.
-fn stay_in_cluster_of_state(identity: &mut Identity, state: &StateFound) {
+fn stay_in_cluster_of_state(identity: &mut Identity, state: &StateFound, joined: Option<u64>) {
     let has_forgotten = identity.membership.cluster.is_none() && identity.seed.is_none();
     if let Some(membership) = state.decoded_membership().filter(|_| has_forgotten) {
-        identity.membership = membership;
+        identity.membership = membership.in_force(state.applied.index, None);
         identity.ever_used = true;
     }
+    identity.membership = std::mem::take(&mut identity.membership).in_force(Index(0), joined);
 }
 
 /// A node that has lost its log still knows who opened the last term of its state.
@@ -345,11 +346,13 @@ fn recall_commit(identity: &mut Identity, found: &Found) {
     }
 }
 
-/// A planned successor's state names the old cluster, until it has applied a membership of the new one.
+/// A planned successor goes on with its predecessor's log, so an earlier state of that is its own too.
 fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
-    let is_continued =
-        |it: &Membership| ours.continues().is_some_and(|id| it.cluster_id() == Some(id));
-    let theirs = state.decoded_membership().filter(|it| !is_continued(it));
+    let applied = state.applied.index;
+    let is_before_last_entry = ours.seeded.is_some_and(|it| applied <= it.seed_last.index);
+    let continued = ours.continues().filter(|_| is_before_last_entry);
+    let theirs = state.decoded_membership().map(|it| it.in_force(applied, ours.cluster_id()));
+    let theirs = theirs.filter(|it| continued.is_none() || it.cluster_id() != continued);
     ours.cluster.is_some() && theirs.is_some_and(|it| !ours.shares_history_with(&it))
 }
 

@@ -32,6 +32,8 @@ pub struct Config {
     pub host: Host,
     /// What this machine had [recorded](crate::Replica::machine_record) when the process started.
     pub record: Option<MachineRecord>,
+    /// The id of the successor that this disk has joined as a standby, if it has. The host knows that without the log.
+    pub joined: Option<u64>,
     /// The latest cluster version that this program has.
     pub newest_version: ClusterVersion,
     /// The durability mode that the cluster must have.

@@ -58,6 +58,7 @@ fn config(mode: Mode, nodes: u64) -> Config {
         host: crate::Host::default(),
         join: false,
         record: None,
+        joined: None,
         has_data_set_aside: false,
         listen_ticks: 5,
         newest_version: crate::ClusterVersion::NEWEST,

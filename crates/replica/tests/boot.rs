@@ -28,6 +28,7 @@ fn config(mode: Mode) -> Config {
         host: Host { machine: Some(1), runtime_dir: 1, booted_at: None },
         join: false,
         record: None,
+        joined: None,
         has_data_set_aside: false,
         listen_ticks: 0,
         newest_version: tidemark_replica::ClusterVersion::NEWEST,

@@ -62,6 +62,8 @@ pub(crate) struct Node {
     pub archiving: Archiving,
     pub storage: Storage,
     pub election_timeout: Duration,
+    /// What to do once the log and the state are closed, and while the directory is still locked.
+    pub after_close: Box<dyn FnOnce()>,
     pub _lock: DirectoryLock,
 }
 
@@ -194,6 +196,7 @@ impl Node {
             archiving,
             storage,
             election_timeout: config.election_timeout,
+            after_close: Box::new(|| ()),
             _lock: lock,
         })
     }
@@ -232,7 +235,9 @@ impl Node {
         let readers = self.api_server.stop();
         background.shutdown_background();
         let panicked = |_| Err(NodeError::Refused("the driver panicked".into()));
-        self.storage.close(outcome.unwrap_or_else(panicked), readers)
+        let exit = self.storage.close(outcome.unwrap_or_else(panicked), readers)?;
+        (self.after_close)();
+        Ok(exit)
     }
 }
 

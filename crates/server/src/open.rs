@@ -52,6 +52,7 @@ pub(crate) fn open(
     let mut replica_config = config.for_replica(fastrand::u64(..));
     let missing_volume = |has_cluster| recollection?.missing_volume(has_cluster);
     replica_config.record = recollection.and_then(Recollection::cluster);
+    replica_config.joined = crate::promotion::record::Record::read(&config.data_dir)?.joined();
     replica_config.has_data_set_aside |= missing_volume(false).is_some();
     let (mut core, log) = Core::boot(&mut directory, replica_config, config.for_core())?;
     let identity = core.replica().identity();

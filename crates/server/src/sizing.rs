@@ -174,6 +174,7 @@ impl Config {
             client_address: self.advertise_client.to_string(),
             host: crate::host::identify(self),
             record: None,
+            joined: None,
             mode: self.durability.into(),
             join: self.join,
             has_data_set_aside: crate::observe::set_aside::is_any(self),

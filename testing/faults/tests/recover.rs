@@ -228,6 +228,7 @@ fn replica_config() -> tidemark_replica::Config {
         host: tidemark_replica::Host::default(),
         join: false,
         record: None,
+        joined: None,
         has_data_set_aside: false,
         listen_ticks: 0,
         newest_version: tidemark_replica::ClusterVersion::NEWEST,

@@ -1,8 +1,9 @@
-//! A model of promotions: commands that race or are interrupted, the old cluster's last entry, and the archive's claim.
+//! A model of promotions: commands that race or are interrupted, the old cluster's last entry, and the archive's reservations.
 //!
 //! The old cluster is one committed log, and a leader that learns of a commit later than a standby may. Every step of a
-//! command can come at any time or never, which covers late messages and a command that is killed. The operator's word
-//! that the old cluster is stopped is true. A successor serves once a majority of its voters has joined it.
+//! command can come at any time or never, which covers late messages and a command that is killed. Any command may have
+//! `--accept-loss`, and the old region may stop and return at any time. The standbys notice whether it has a leader.
+//! A successor serves once a majority of its voters has joined it, and a forced one then halts the old cluster.
 
 use stateright::{Model, Property, Representative};
 
@@ -32,8 +33,18 @@ pub enum Mutant {
     FollowWhilePledged,
     /// A standby begins a forced successor from wherever its log ends.
     BeginAnywhere,
-    /// A forced promotion does not claim the archive.
-    SkipClaim,
+    /// A forced promotion reserves nothing in the archive.
+    SkipForcedReservation,
+    /// A planned one reserves nothing.
+    SkipPlannedReservation,
+    /// A forced promotion halts the old cluster through the archive before its successor serves.
+    HaltBeforeServing,
+    /// A command without `--accept-loss` finishes a forced successor that does not serve.
+    FinishWithoutConsent,
+    /// A standby joins a forced successor although the old cluster has a leader.
+    BeginBesideLeader,
+    /// No planned promotion is possible once a forced one has chosen its successor.
+    KeepHoldsOfForcedRun,
 }
 
 /// A broken promise.
@@ -43,11 +54,15 @@ pub enum Violation {
     TwoWinners,
     /// The old cluster has answered a client after its successor began to serve.
     OldClusterServes,
-    /// A planned successor lacks a write.
+    /// A command that was killed has halted the old cluster, and no successor serves.
+    HaltedForNothing,
+    /// A forced successor has come to serve beside the old cluster's leader.
+    ForcedBesideLeader,
+    /// A planned successor lacks a write, or a command without `--accept-loss` has lost one.
     LostWrite,
     /// The voters of one successor began with different entries.
     TwoHistories,
-    /// The same command, run again without faults, does not end with all its standbys in one cluster.
+    /// No command, run without faults, ends with all its standbys in one cluster.
     CannotFinish,
 }
 
@@ -57,7 +72,7 @@ pub struct Scenario {
     commands: usize,
     /// The sets of standbys that a command may name.
     sets: &'static [Set],
-    /// Only an archive can decide between commands that share no standby, and only if both are forced.
+    /// Only an archive can decide between commands that share no standby, unless both are planned.
     has_archive: bool,
 }
 
@@ -86,14 +101,18 @@ pub enum Step {
     Undo,
     /// Its region is stopped.
     Stop,
+    /// That region returns.
+    Return,
     /// A standby takes the next entry.
     Follow(usize),
     /// A standby is asked for its pledge.
     Pledge(usize, usize),
-    /// A command that has every pledge chooses the successor, and claims the archive for a forced one.
+    /// A command that has every pledge chooses the successor.
     Decide(usize),
     /// A standby is told that choice.
     Tell(usize, usize),
+    /// A command whose standbys have all been told, and are level if it is forced, reserves the archive.
+    Reserve(usize),
     /// The old leader proposes the last entry of a planned promotion.
     Propose(usize),
     /// A standby is told to begin a forced successor.
@@ -131,6 +150,10 @@ struct Standby {
     pledges: Set,
     /// It takes no more entries than this.
     hold: Option<u8>,
+    /// The commands that have told it of a successor of their own.
+    fresh_starts: Set,
+    /// Those that have told it of any.
+    told_by: Set,
     joined: Option<Successor>,
 }
 
@@ -142,7 +165,11 @@ struct Command {
     furthest: u8,
     /// A successor that one of its standbys has joined, or has found in a last entry.
     found: Option<Successor>,
+    /// The fresh starts that they have reported.
+    fresh_starts: Set,
     chosen: Option<Successor>,
+    told: Set,
+    is_prepared: bool,
     has_failed: bool,
 }
 
@@ -151,8 +178,8 @@ struct State {
     writes: u8,
     last: Option<LastEntry>,
     is_stopped: bool,
-    /// The command that has claimed the archive.
-    claim: Option<usize>,
+    /// The commands that have a reservation in the archive.
+    reservations: Set,
     standbys: [Standby; STANDBYS],
     /// One more is kept for running a command again.
     commands: [Command; COMMANDS_MAX + 1],
@@ -173,7 +200,25 @@ fn is_majority(some: Set, of: Set) -> bool {
     2 * (some & of).count_ones() > of.count_ones()
 }
 
+/// The old cluster decides between two planned promotions.
+fn is_rival(earlier: &Command, new: &Command) -> bool {
+    (earlier.is_forced || new.is_forced) && is_majority(!new.standbys, earlier.standbys)
+}
+
 impl State {
+    fn is_replaced(&self) -> bool {
+        self.serving().any(|it| it != Successor::Planned)
+    }
+
+    fn is_running(&self) -> bool {
+        !self.is_stopped && !self.is_replaced()
+    }
+
+    /// A cluster that has ended names no leader to its standbys.
+    fn has_leader(&self) -> bool {
+        self.is_running() && self.last.is_none_or(|it| it.stage == Stage::Proposed)
+    }
+
     fn joiners(&self, successor: Successor) -> Set {
         let has_joined = |it: &usize| self.standbys[*it].joined == Some(successor);
         (0..STANDBYS).filter(has_joined).map(|it| 1 << it).sum()
@@ -211,7 +256,7 @@ impl Promotions {
     /// The old cluster answers a client, unless its leader has a last entry in its log.
     fn serve(self, state: &mut State, exception: Mutant) -> Option<()> {
         let is_allowed = |it: LastEntry| self.has(exception) && it.stage < Stage::KnownToLeader;
-        (!state.is_stopped && state.last.is_none_or(is_allowed)).then_some(())?;
+        (state.is_running() && state.last.is_none_or(is_allowed)).then_some(())?;
         if state.serving().next().is_some() {
             state.violation = Some(Violation::OldClusterServes);
         }
@@ -230,7 +275,7 @@ impl Promotions {
             |it: &LastEntry| it.stage > Stage::Proposed || self.has(Mutant::TakeUndurableLastEntry);
         let named = match fellow {
             Some(fellow) => fellow.named.filter(|_| fellow.entries == next),
-            None if state.is_stopped => return None,
+            None if !state.is_running() => return None,
             None => match state.last.filter(|it| it.index == next) {
                 Some(last) => Some(Some(last).filter(is_fed)?.voters),
                 None => (next <= state.writes).then_some(None)?,
@@ -242,15 +287,13 @@ impl Promotions {
     }
 
     fn pledge(self, state: &mut State, number: usize, at: usize) -> Option<()> {
-        let (commands, standby) = (state.commands, &mut state.standbys[at]);
+        let (commands, has_leader) = (state.commands, state.has_leader());
+        let standby = &mut state.standbys[at];
         let command = &mut state.commands[number];
         let is_due = command.standbys & !command.answered & 1 << at != 0 && !command.has_failed;
-        (is_due && (state.is_stopped || !command.is_forced)).then_some(())?;
-        // The old cluster decides between two planned promotions.
-        let is_rival = |other: &Command| {
-            (other.is_forced || command.is_forced) && is_majority(!command.standbys, other.standbys)
-        };
-        let has_rival = members(standby.pledges).any(|it| is_rival(&commands[it]));
+        (is_due && !(has_leader && command.is_forced)).then_some(())?;
+        // A command that has yet to tell this standby its choice gets no further, once that is pledged to another.
+        let has_rival = members(standby.told_by).any(|it| is_rival(&commands[it], command));
         if standby.joined.is_none() {
             if standby.pledges >> number != 0 || (has_rival && !self.has(Mutant::PledgeBesideRival))
             {
@@ -265,6 +308,7 @@ impl Promotions {
         let found = standby.joined.or(standby.named.map(|_| Successor::Planned));
         command.has_failed |= found.zip(command.found).is_some_and(|(one, other)| one != other);
         command.found = command.found.or(found);
+        command.fresh_starts |= standby.fresh_starts;
         command.furthest = command.furthest.max(standby.entries);
         command.answered |= 1 << at;
         Some(())
@@ -274,20 +318,60 @@ impl Promotions {
         let command = state.commands[number];
         (command.answered == command.standbys && !command.has_failed).then_some(())?;
         command.chosen.is_none().then_some(())?;
+        if let Some(Successor::Forced(maker, _)) = command.found
+            && !state.is_replaced()
+        {
+            let has_consent = command.is_forced || self.has(Mutant::FinishWithoutConsent);
+            let is_given_up = command.fresh_starts >> maker > 1;
+            (has_consent && !is_given_up).then_some(())?;
+        }
+        let was_forced = members(command.fresh_starts).any(|it| state.commands[it].is_forced);
         let chosen = match command.found {
             Some(found) => (command.standbys & !state.voters(found) == 0).then_some(found)?,
             None if command.is_forced => Successor::Forced(number, command.furthest),
+            None if was_forced && self.has(Mutant::KeepHoldsOfForcedRun) => return None,
             None => Successor::Planned,
         };
-        let claims = self.scenario.has_archive && !self.has(Mutant::SkipClaim);
-        if claims && command.is_forced && command.found.is_none() {
-            let yields = |it: usize| {
-                it < number && !is_majority(!command.standbys, state.commands[it].standbys)
-            };
-            state.claim.is_none_or(yields).then_some(())?;
-            state.claim = Some(number);
-        }
         state.commands[number].chosen = Some(chosen);
+        Some(())
+    }
+
+    fn tell(self, state: &mut State, number: usize, at: usize) -> Option<()> {
+        if state.standbys[at].joined.is_none() {
+            state.standbys[at].hold = match self.order(state, number, at)? {
+                Successor::Forced(_, it) if !self.has(Mutant::FollowWhilePledged) => Some(it),
+                _ => None,
+            };
+            state.standbys[at].told_by |= 1 << number;
+            if state.commands[number].found.is_none() {
+                state.standbys[at].fresh_starts |= 1 << number;
+            }
+        } else {
+            (state.standbys[at].joined == state.commands[number].chosen).then_some(())?;
+        }
+        state.commands[number].told |= 1 << at;
+        Some(())
+    }
+
+    fn reserve(self, state: &mut State, number: usize) -> Option<()> {
+        let command = state.commands[number];
+        (command.told == command.standbys).then_some(())?;
+        if let Successor::Forced(_, entries) = command.chosen? {
+            let is_level = |it: usize| state.standbys[it].entries == entries;
+            (members(command.standbys).all(is_level) || self.has(Mutant::BeginAnywhere))
+                .then_some(())?;
+        }
+        let skip = [Mutant::SkipPlannedReservation, Mutant::SkipForcedReservation];
+        let skips = self.has(skip[usize::from(command.is_forced)]);
+        if self.scenario.has_archive && command.found.is_none() && !skips {
+            let mut earlier = members(state.reservations).map(|it| &state.commands[it]);
+            (!earlier.any(|it| is_rival(it, &command))).then_some(())?;
+            state.reservations |= 1 << number;
+            if command.is_forced && state.has_leader() && self.has(Mutant::HaltBeforeServing) {
+                state.violation = Some(Violation::HaltedForNothing);
+            }
+        }
+        state.commands[number].is_prepared = true;
         Some(())
     }
 
@@ -302,25 +386,41 @@ impl Promotions {
     fn begin(self, state: &mut State, number: usize, at: usize) -> Option<()> {
         let chosen = self.order(state, number, at)?;
         let Successor::Forced(_, entries) = chosen else { return None };
-        let is_level = |it: usize| state.standbys[it].entries == entries;
-        (members(state.commands[number].standbys).all(is_level) || self.has(Mutant::BeginAnywhere))
-            .then_some(())?;
+        let (before, command) = (*state, state.commands[number]);
+        let is_level = state.standbys[at].entries == entries || self.has(Mutant::BeginAnywhere);
+        let is_quiet = !state.has_leader() || self.has(Mutant::BeginBesideLeader);
+        (command.is_prepared && is_level && is_quiet).then_some(())?;
         state.standbys[at].joined = Some(chosen);
+        if state.is_replaced() && !before.is_replaced() {
+            if !command.is_forced && entries < state.writes {
+                state.violation = Some(Violation::LostWrite);
+            } else if before.has_leader() {
+                state.violation = Some(Violation::ForcedBesideLeader);
+            }
+        }
         Some(())
     }
 
-    /// Whether a forced command for the same standbys, after all others have been killed, gets all of them into one cluster.
-    fn can_finish(self, mut state: State, standbys: Set) -> bool {
+    /// Whether one more command, after all others have been killed, makes a cluster of all its standbys. It names the same ones,
+    /// or leaves out those that have joined a successor. It has `--accept-loss` only if the old cluster has no leader.
+    fn can_finish(self, state: &State, all: Set) -> bool {
         let again = COMMANDS_MAX;
-        state.commands[again] = Command { standbys, is_forced: true, ..Command::default() };
-        let each =
-            |step: fn(usize, usize) -> Step| members(standbys).map(move |it| step(again, it));
-        let follows = (0..=WRITES_MAX).flat_map(|_| members(standbys).map(Step::Follow));
-        let steps = each(Step::Pledge).chain([Step::Decide(again)]).chain(each(Step::Tell));
-        for step in steps.chain(follows).chain(each(Step::Begin)) {
-            state = self.next_state(&state, step).unwrap_or(state);
-        }
-        state.serving().any(|it| state.joiners(it) == standbys)
+        let finishes = |standbys: Set| {
+            let (mut state, is_forced) = (*state, !state.has_leader());
+            state.commands[again] = Command { standbys, is_forced, ..Command::default() };
+            let each =
+                |step: fn(usize, usize) -> Step| members(standbys).map(move |it| step(again, it));
+            let follows = || (0..=WRITES_MAX).flat_map(|_| members(standbys).map(Step::Follow));
+            let steps = each(Step::Pledge).chain([Step::Decide(again)]).chain(each(Step::Tell));
+            let steps = steps.chain(follows()).chain([Step::Reserve(again), Step::Propose(again)]);
+            let steps = steps.chain((!is_forced).then_some(Step::Advance)).chain(follows());
+            for step in steps.chain(each(Step::Begin)) {
+                state = self.next_state(&state, step).unwrap_or(state);
+            }
+            state.serving().any(|it| state.joiners(it) & standbys == standbys)
+        };
+        let is_free = |it: &usize| state.standbys[*it].joined.is_none();
+        finishes(all) || finishes(members(all).filter(is_free).map(|it| 1 << it).sum())
     }
 }
 
@@ -331,17 +431,16 @@ impl Searchable for Promotions {
         let first = state.serving().next();
         let mut joined = state.standbys.iter().filter(|it| first.is_some() && it.joined == first);
         let entries = joined.next().map(|it| it.entries);
-        let is_stuck = |standbys| state.is_stopped && !self.can_finish(*state, standbys);
+        let is_stuck = |standbys| first.is_none() && !self.can_finish(state, standbys);
         if state.serving().any(|it| Some(it) != first) {
             Some(Violation::TwoWinners)
         } else if joined.any(|it| Some(it.entries) != entries) {
             Some(Violation::TwoHistories)
         } else if first == Some(Successor::Planned) && entries <= Some(state.writes) {
             Some(Violation::LostWrite)
-        } else if matches!(*self.scenario.sets, [only] if is_stuck(only)) {
-            Some(Violation::CannotFinish)
         } else {
-            state.violation
+            let is_stuck = matches!(*self.scenario.sets, [only] if is_stuck(only));
+            state.violation.or(is_stuck.then_some(Violation::CannotFinish))
         }
     }
 }
@@ -357,8 +456,7 @@ impl Model for Promotions {
             let kinds = sets.iter().flat_map(|set| [(*set, false), (*set, true)]);
             let with = |mut state: State, (standbys, is_forced): (Set, bool)| {
                 let meets = |it: &Command| {
-                    let is_decided_elsewhere =
-                        it.is_forced == is_forced && (has_archive || !is_forced);
+                    let is_decided_elsewhere = has_archive || !(it.is_forced || is_forced);
                     it.standbys & standbys != 0 || is_decided_elsewhere
                 };
                 state.commands[number] = Command { standbys, is_forced, ..Command::default() };
@@ -372,10 +470,11 @@ impl Model for Promotions {
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
-        steps.extend([Step::Write, Step::Read, Step::Advance, Step::Undo, Step::Stop]);
+        steps.extend([Step::Write, Step::Read, Step::Advance, Step::Undo]);
+        steps.extend([Step::Stop, Step::Return]);
         steps.extend((0..STANDBYS).map(Step::Follow));
         for number in 0..self.scenario.commands {
-            steps.extend([Step::Decide(number), Step::Propose(number)]);
+            steps.extend([Step::Decide(number), Step::Reserve(number), Step::Propose(number)]);
             for step in [Step::Pledge, Step::Tell, Step::Begin] {
                 steps.extend((0..STANDBYS).map(|at| step(number, at)));
             }
@@ -391,7 +490,7 @@ impl Model for Promotions {
             }
             Step::Read => self.serve(&mut state, Mutant::ReadBehindLastEntry)?,
             Step::Advance => {
-                let last = state.last.as_mut().filter(|_| !before.is_stopped)?;
+                let last = state.last.as_mut().filter(|_| before.is_running())?;
                 last.stage = if last.stage == Stage::Proposed {
                     Stage::Durable
                 } else {
@@ -400,19 +499,16 @@ impl Model for Promotions {
             }
             Step::Undo => drop(state.last.take_if(|it| it.stage == Stage::Proposed)?),
             Step::Stop => state.is_stopped = true,
+            Step::Return => state.is_stopped = false,
             Step::Follow(at) => self.follow(&mut state, at)?,
             Step::Pledge(number, at) => self.pledge(&mut state, number, at)?,
             Step::Decide(number) => self.decide(&mut state, number)?,
-            Step::Tell(number, at) => {
-                state.standbys[at].hold = match self.order(&state, number, at)? {
-                    Successor::Planned => None,
-                    Successor::Forced(_, entries) => Some(entries),
-                };
-            }
+            Step::Tell(number, at) => self.tell(&mut state, number, at)?,
+            Step::Reserve(number) => self.reserve(&mut state, number)?,
             Step::Propose(number) => {
-                let Command { standbys, chosen, found, .. } = state.commands[number];
-                let is_due = chosen == Some(Successor::Planned) && found.is_none();
-                (is_due && state.last.is_none() && !state.is_stopped).then_some(())?;
+                let Command { standbys, chosen, found, is_prepared, .. } = state.commands[number];
+                let is_due = chosen == Some(Successor::Planned) && found.is_none() && is_prepared;
+                (is_due && state.last.is_none() && state.is_running()).then_some(())?;
                 let index = state.writes + 1;
                 state.last = Some(LastEntry { voters: standbys, index, stage: Stage::Proposed });
             }

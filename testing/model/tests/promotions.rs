@@ -1,4 +1,4 @@
-//! Of any promotions that race or are interrupted, at most one wins, and the same command can be run again.
+//! Of any promotions that race or are interrupted, at most one wins, and some command can always finish.
 
 use tidemark_model::promotions::{Mutant, Scenario, Violation, search};
 
@@ -13,7 +13,10 @@ fn one_successor_serves_with_one_history() {
 
 #[test]
 fn every_mutant_is_caught() {
-    use Violation::{CannotFinish, LostWrite, OldClusterServes, TwoHistories, TwoWinners};
+    use Violation::{
+        CannotFinish, ForcedBesideLeader, HaltedForNothing, LostWrite, OldClusterServes,
+        TwoHistories, TwoWinners,
+    };
     let [same, overlapping, apart] = Scenario::QUICK;
     for (mutant, scenario, expected) in [
         (Mutant::WriteBehindLastEntry, same, &[LostWrite, OldClusterServes][..]),
@@ -27,7 +30,12 @@ fn every_mutant_is_caught() {
         (Mutant::PledgeBesideRival, overlapping, &[TwoWinners]),
         (Mutant::FollowWhilePledged, overlapping, &[TwoWinners]),
         (Mutant::BeginAnywhere, overlapping, &[TwoHistories]),
-        (Mutant::SkipClaim, apart, &[TwoWinners]),
+        (Mutant::SkipForcedReservation, apart, &[TwoWinners]),
+        (Mutant::SkipPlannedReservation, apart, &[TwoWinners]),
+        (Mutant::HaltBeforeServing, same, &[HaltedForNothing]),
+        (Mutant::FinishWithoutConsent, same, &[LostWrite]),
+        (Mutant::BeginBesideLeader, same, &[ForcedBesideLeader]),
+        (Mutant::KeepHoldsOfForcedRun, same, &[CannotFinish]),
     ] {
         let violation = search(scenario, Some(mutant)).violation.map(|it| it.0);
         assert!(violation.is_some_and(|it| expected.contains(&it)), "{mutant:?}: {violation:?}");

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 from etcd import Client, encode
-from rig import Node, Rig, control, each, endpoints, fill, insist, never_forgets, now, outrun, require, sell, serving, sh, start, still_shows, stop, until
+from rig import Node, Rig, control, each, endpoints, fill, insist, never_forgets, now, outrun, require, restart, sell, serving, sh, start, still_shows, stop, until
 
 from cases import case
 
@@ -275,7 +275,12 @@ def restores(rig: Rig) -> str:
     stop(serving(start(follow(first, second))))
     archived(rig, url, lost := mark(second[0], "lost"))
     stop(second)
+    for n in first:  # standbys that could read the archive would take that sale from it
+        n.flags["archive"] = None
     must_promote(rig, start(first), FORCED)
+    for n in first:
+        n.flags["archive"] = url
+    serving(restart(first))
     late = start(follow([Node(rig, "s4", archive=url)], first))
     last = archived(rig, url, forced := mark(first[0], "forced"))["last_revision"]
     # The gap lasts until the new base, which may be later than that write. An export from within it must be refused, and never be wrong.

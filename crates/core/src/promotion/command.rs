@@ -1,9 +1,25 @@
 //! One run of `tidemark promote`.
+//!
+//! | After `Looking` and `Pledging`, a run that | Goes through |
+//! |---|---|
+//! | Moves the ledger | `CatchingUp`, `Preparing`, `HandingOver`, `Awaiting` |
+//! | Forces a successor | `Levelling` and `Claiming`, until the archive has no later entry, and `Beginning` |
+//! | Finishes a planned successor | `Freeing`, `Awaiting` |
+//! | Finishes a forced successor | `Rejoining`, `Beginning` |
+//! | Has `--accept-loss`, and finds held standbys beside a live cluster | `Releasing`, and `Looking` again, which refuses |
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_log::Index;
 use tidemark_mutant::mutant;
-use tidemark_replica::{CLOCK_SKEW_MICROS_MAX, Candidate, Handover, Successor, why_unfit};
+use tidemark_replica::{ClusterVersion, DiskId, Handover, Successor};
 
-use super::{Following, Order, Pledge, Report, Stage};
+use super::reports::Reports;
+use super::{Following, Heard, Order, Pledge, Report, Sign};
+
+/// Standbys pass on word of a leader until they notice its loss. So a sign shows life only if it is so much later than the run's start.
+const ECHO_MAX: Duration = Duration::from_secs(4);
 
 /// What the command does after a round.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,34 +28,62 @@ pub enum Step {
     Next,
     /// Send them after a pause. This says what it waits for.
     Wait(String),
-    /// A majority of this successor serves. Other standbys may still be on their way.
+    /// A majority of this successor serves. Further rounds bring in the standbys that are still on their way.
     Serves(Handover),
 }
 
 #[derive(Clone, Debug)]
 enum Phase {
+    /// It checks all that can be checked before anything is changed.
     Looking,
     Pledging(Pledge),
-    /// The standbys catch up with the old cluster, which then hands over.
-    Closing(Pledge),
-    HandingOver(Pledge),
-    /// The standbys catch up with the furthest, and then claim the archive.
-    Levelling(Handover),
+    /// It lifts the holds of a forced run that can no longer be finished.
+    Releasing,
+    /// The standbys, with any hold lifted, catch up with the old cluster.
+    CatchingUp(Successor),
+    /// Each checks the others and the archive.
+    Preparing(Successor),
+    /// They take turns at asking the old cluster for its last entry.
+    HandingOver(Successor),
+    /// They catch up with this entry, which is the furthest that any has.
+    Levelling(Successor, Index),
+    /// Each reserves the archive, and looks there for later entries.
     Claiming(Handover),
+    /// They catch up with the entry after which an earlier run's successor begins.
+    Rejoining(Handover),
+    /// Each is told to join a forced successor.
     Beginning(Handover),
+    /// Each is let go on to the last entry that names it.
+    Freeing(Handover),
+    /// The successor needs no further order.
+    Awaiting(Handover),
+}
+
+/// What a phase makes of one round.
+enum Move {
+    To(Phase),
+    Wait(String),
+}
+
+/// Whether a forced successor may be made or finished.
+enum Gate {
+    Open,
+    /// A sign of the old cluster has yet to be confirmed, or to grow old.
+    Wait(String),
+    Alive(String),
 }
 
 /// The state of one run. In each round, send each standby [its order](Self::order), and pass the answers to [`Self::step`].
 #[derive(Clone, Debug)]
 pub struct Promotion {
-    is_forced: bool,
+    accepts_loss: bool,
     cluster_id: u64,
     ballot: u64,
     phase: Phase,
     /// The number of rounds so far, by which the standbys take turns at asking the old cluster.
     round: usize,
-    /// Whether the successor is one that an earlier run has begun.
-    resumes: bool,
+    /// Each standby's clock at its first report.
+    first_seen: BTreeMap<DiskId, u64>,
 }
 
 /// A standby's report, or why it has given none. A refusal is not passed on, and ends the command.
@@ -47,22 +91,23 @@ type Answer = Result<Report, String>;
 
 impl Promotion {
     /// `cluster_id` must be random, and not zero.
-    pub fn new(is_forced: bool, cluster_id: u64) -> Self {
-        Self { is_forced, cluster_id, ballot: 0, phase: Phase::Looking, round: 0, resumes: false }
-    }
-
-    /// Whether the operator has accepted a loss.
-    pub fn is_forced(&self) -> bool {
-        self.is_forced
+    pub fn new(accepts_loss: bool, cluster_id: u64) -> Self {
+        let (phase, first_seen) = (Phase::Looking, BTreeMap::new());
+        Self { accepts_loss, cluster_id, ballot: 0, phase, round: 0, first_seen }
     }
 
     /// Whether the old cluster may have stopped, or a standby may have stopped following, because of this run.
     pub fn may_have_taken_effect(&self) -> bool {
-        match self.phase {
-            Phase::Looking => false,
-            Phase::Pledging(_) | Phase::Closing(_) => self.is_forced,
+        match &self.phase {
+            Phase::Looking | Phase::CatchingUp(_) | Phase::Preparing(_) => false,
+            Phase::Pledging(pledge) => pledge.is_forced,
             _ => true,
         }
+    }
+
+    /// The forced successor that the standbys are being told to join. Its voters serve no user but root.
+    pub fn beginning(&self) -> Option<&Handover> {
+        if let Phase::Beginning(handover) = &self.phase { Some(handover) } else { None }
     }
 
     /// The order for the standby with this number, of `count`.
@@ -71,277 +116,292 @@ impl Promotion {
         let follow = |until, starts_afresh| Order::Follow { ballot, until, starts_afresh };
         match self.phase.clone() {
             Phase::Pledging(pledge) => Order::Pledge(pledge),
-            Phase::Closing(_) => follow(None, false),
-            Phase::HandingOver(pledge) if has_turn => Order::HandOver(pledge),
-            Phase::Levelling(it) => follow(Some(it.last.index), !self.resumes),
+            Phase::Releasing | Phase::CatchingUp(_) | Phase::Freeing(_) => follow(None, true),
+            Phase::Preparing(successor) => Order::Prepare(successor),
+            Phase::HandingOver(successor) if has_turn => Order::HandOver(successor),
+            Phase::Levelling(_, until) => follow(Some(until), true),
             Phase::Claiming(handover) => Order::Claim(handover),
-            Phase::Beginning(handover) if handover.is_forced && ballot > 0 => {
-                Order::Begin { ballot, handover }
-            }
-            Phase::Beginning(_) if self.resumes && ballot > 0 => follow(None, false),
-            _ => Order::Look,
+            Phase::Rejoining(handover) => follow(Some(handover.last.index), false),
+            Phase::Beginning(handover) => Order::Begin { ballot, handover },
+            Phase::Looking | Phase::HandingOver(_) | Phase::Awaiting(_) => Order::Look,
         }
     }
 
     /// Takes the answers to one round of orders. An error ends the command.
     pub fn step(&mut self, answers: &[Answer]) -> Result<Step, String> {
-        let had_turn = self.round % answers.len();
+        let had_turn = &answers[self.round % answers.len()];
         self.round += 1;
-        let reports: Vec<&Report> = answers.iter().flatten().collect();
+        let reports = &Reports(answers.iter().flatten().collect());
+        for report in &reports.0 {
+            self.first_seen.entry(report.candidate.disk).or_insert(report.time_of_day);
+        }
         let silence = answers.iter().find_map(|it| it.as_ref().err()).cloned();
-        self.phase = match (self.phase.clone(), silence) {
-            (Phase::Beginning(handover), silence) => {
-                return await_serving(handover, &reports, silence);
+        let own_end = match &self.phase {
+            Phase::CatchingUp(own) | Phase::Preparing(own) | Phase::HandingOver(own) => {
+                reports.found(&own.voters)?
             }
-            (Phase::HandingOver(own) | Phase::Closing(own), _)
-                if reports.iter().any(|it| it.found.is_some()) =>
-            {
-                let handover = found_by(&reports)?.expect("one has found it");
-                check_has_all(&handover, own.successor.voters.iter())?;
-                Phase::Beginning(handover)
-            }
-            (Phase::HandingOver(_), _) => {
-                let why =
-                    answers[had_turn].as_ref().err().map_or(String::new(), |it| format!(" ({it})"));
-                return Ok(Step::Wait(format!(
-                    "no standby has the old cluster's last entry yet{why}"
-                )));
-            }
-            (_, Some(silence)) => return Ok(Step::Wait(silence)),
-            (Phase::Looking, None) => match self.after_look(&reports)? {
-                Ok(phase) => phase,
-                Err(why) => return Ok(Step::Wait(why)),
-            },
-            (Phase::Pledging(pledge), None) => match self.choose(pledge, &reports)? {
-                Ok(phase) => phase,
-                Err(why) => return Ok(Step::Wait(why)),
-            },
-            (Phase::Closing(pledge), None) => match first_not(&reports, |it| it.is_close) {
-                Some((name, _)) => {
-                    return Ok(Step::Wait(format!("{name} lags behind the old cluster")));
-                }
-                None => Phase::HandingOver(pledge),
-            },
-            (Phase::Levelling(handover), None) => {
-                // A later run may have finished an earlier successor since the pledges. This one must then not begin.
-                if let Some(other) = found_by(&reports)?
-                    .filter(|it| it.successor.cluster_id != handover.successor.cluster_id)
-                {
-                    let id = other.successor.cluster_id;
-                    return Err(format!("another promotion has made cluster {id:x} meanwhile"));
-                }
-                let last = handover.last;
-                if let Some((name, it)) =
-                    first_not(&reports, |it| it.is_settled && it.applied.index >= last.index)
-                {
-                    let applied = it.applied.index;
-                    return Ok(Step::Wait(format!(
-                        "{name} has got to revision {applied} of {}",
-                        last.index
-                    )));
-                }
-                check_one_history(&reports)?;
-                if self.resumes { Phase::Beginning(handover) } else { Phase::Claiming(handover) }
-            }
-            (Phase::Claiming(handover), None) => Phase::Beginning(handover),
+            _ => None,
         };
-        Ok(Step::Next)
+        let next = match (self.phase.clone(), silence) {
+            _ if own_end.is_some() => Move::To(Phase::Awaiting(own_end.expect("it is there"))),
+            (Phase::HandingOver(_), _) => {
+                let why = had_turn.as_ref().err().map_or(String::new(), |it| format!(" ({it})"));
+                Move::Wait(format!("no standby has the old cluster's last entry yet{why}"))
+            }
+            (Phase::Beginning(handover) | Phase::Awaiting(handover), silence) => {
+                check_no_other(&handover.successor, reports)?;
+                let standby = reports.first(|_| true);
+                let standby = standby.map(|(name, _)| format!("{name} has yet to take its seat"));
+                let leaderless = || "the new cluster has no leader yet".to_owned();
+                Move::Wait(standby.or(silence).unwrap_or_else(leaderless))
+            }
+            (_, Some(silence)) => Move::Wait(silence),
+            (Phase::Looking, None) => self.after_look(reports)?,
+            (Phase::Pledging(pledge), None) => self.choose(pledge, reports)?,
+            (Phase::Releasing, None) => Move::To(Phase::Looking),
+            (Phase::CatchingUp(successor), None) => after_catching_up(successor, reports),
+            (Phase::Preparing(successor), None) => Move::To(Phase::HandingOver(successor)),
+            (Phase::Levelling(successor, until), None) => self.level(successor, until, reports)?,
+            (Phase::Claiming(handover), None) => self.after_claim(handover, reports)?,
+            (Phase::Rejoining(handover), None) => self.rejoin(handover, reports)?,
+            (Phase::Freeing(handover), None) => Move::To(Phase::Awaiting(handover)),
+        };
+        Ok(match next {
+            Move::To(phase) => {
+                self.enter(phase, reports);
+                Step::Next
+            }
+            Move::Wait(why) => self.winner(reports).map_or(Step::Wait(why), Step::Serves),
+        })
     }
 
-    /// Checks all that can be checked before anything is changed. The inner error is a reason to wait.
-    fn after_look(&mut self, reports: &[&Report]) -> Result<Result<Phase, String>, String> {
-        let found = found_by(reports)?;
-        let Some((_, first)) = standbys(reports).next() else {
-            return Ok(Ok(Phase::Beginning(found.ok_or("none of the endpoints is a standby")?)));
+    /// Every way to a forced successor leads through here.
+    fn enter(&mut self, phase: Phase, reports: &Reports) {
+        let is_forcing = match &phase {
+            Phase::Pledging(pledge) => {
+                assert!(pledge.successor.ballot >= self.ballot, "a run's ballot never falls");
+                self.ballot = pledge.successor.ballot;
+                pledge.is_forced
+            }
+            Phase::Levelling(..) | Phase::Claiming(_) => true,
+            Phase::Rejoining(handover) | Phase::Beginning(handover) => {
+                assert!(handover.is_forced, "a planned successor begins by its last entry");
+                true
+            }
+            _ => false,
         };
-        if let Some((name, it)) = first_not(reports, |it| it.cluster_id == first.cluster_id) {
-            let (theirs, other) = (it.cluster_id, first.cluster_id);
+        let mut has_consent = self.accepts_loss || reports.serving().is_some();
+        mutant!(FinishWithoutConsent => has_consent = true);
+        assert!(std::mem::take(&mut has_consent) || !is_forcing, "only --accept-loss loses writes");
+        self.phase = phase;
+    }
+
+    /// The successor that serves, if that is the one which this run is for.
+    fn winner(&self, reports: &Reports) -> Option<Handover> {
+        let serving = &reports.serving()?.successor;
+        let is_ours = match &self.phase {
+            Phase::Pledging(own) => own.successor.voters.iter().all(|it| serving.has(it.disk)),
+            Phase::Rejoining(it)
+            | Phase::Beginning(it)
+            | Phase::Freeing(it)
+            | Phase::Awaiting(it) => it.successor.cluster_id == serving.cluster_id,
+            _ => false,
+        };
+        reports.serving().filter(|_| is_ours).cloned()
+    }
+
+    /// A forced successor that does not serve is made or finished only with `--accept-loss`, and beside no sign of the old cluster.
+    ///
+    /// A forced run is killed once A has joined its successor. The old region returns, and sells more. If a run without the flag
+    /// let B join too, that successor would halt the old cluster, and those sales would be lost.
+    fn gate(&self, reports: &Reports) -> Result<Gate, String> {
+        if reports.serving().is_some() {
+            return Ok(Gate::Open);
+        }
+        if !self.accepts_loss {
+            mutant!(FinishWithoutConsent => return Ok(Gate::Open));
             return Err(format!(
-                "{name} follows cluster {theirs:x}, and another standby cluster {other:x}"
+                "a forced promotion has begun, and its cluster does not serve. To finish it, keep the old cluster stopped, and \
+                 add --accept-loss. If the old cluster is alive and is to move without a loss, leave out {}",
+                reports.finders(|_| true).join(", ")
             ));
         }
-        let clocks = || reports.iter().map(|it| it.time_of_day);
-        let ballot =
-            clocks().chain(reports.iter().map(|it| it.ballot + 1)).max().unwrap_or_default();
-        let voters = reports.iter().map(|it| it.candidate.clone()).collect();
-        let successor = Successor { cluster_id: self.cluster_id, ballot, voters };
-        why_unfit(&successor, first.version).map_or(Ok(()), Err)?;
-        let skew = clocks().max().unwrap_or_default() - clocks().min().unwrap_or_default();
-        if skew > CLOCK_SKEW_MICROS_MAX {
-            return Err(format!(
-                "the clocks of the standbys differ by {} s. The new terms and revisions begin at the \
-                     time of day, so set them right",
-                skew / 1_000_000
-            ));
-        }
-        if let Some(handover) = &found {
-            check_has_all(handover, successor.voters.iter())?;
-            check_not_given_up(handover, reports)?;
-        } else if self.is_forced {
-            if let Some((name, _)) = first_not(reports, |it| !it.has_leader) {
-                return Err(format!(
-                    "the old cluster is alive: {name} hears from it. Without --accept-loss, the promotion loses nothing"
-                ));
+        let mut gate = Gate::Open;
+        for (report, following) in reports.standbys() {
+            let Some(Sign { heard, age }) = sign_of(&following) else { continue };
+            let first_seen = self.first_seen[&report.candidate.disk];
+            let running = Duration::from_micros(report.time_of_day.saturating_sub(first_seen));
+            let why = heard.explain(&report.candidate.name);
+            if heard != Heard::NothingYet && running >= age + ECHO_MAX {
+                return Ok(Gate::Alive(why));
             }
-        } else {
-            check_none_forced(reports)?;
-            if let Some((name, _)) = first_not(reports, |it| it.has_leader) {
-                return Ok(Err(format!(
-                    "{name} does not hear from a leader of the old cluster. If that region is lost, make sure that \
-                     its nodes stay stopped, and add --accept-loss"
-                )));
+            gate = Gate::Wait(why);
+        }
+        Ok(gate)
+    }
+
+    /// What to do in place of the next step of a forced run, unless the gate is open.
+    fn blocked(&self, reports: &Reports) -> Result<Option<Move>, String> {
+        Ok(match self.gate(reports)? {
+            Gate::Open => None,
+            Gate::Wait(why) => Some(Move::Wait(why)),
+            Gate::Alive(_) => Some(Move::To(Phase::Looking)),
+        })
+    }
+
+    fn after_look(&self, reports: &Reports) -> Result<Move, String> {
+        let asked: Vec<_> = reports.0.iter().map(|it| it.candidate.clone()).collect();
+        let found = reports.found(&asked)?;
+        let Some((_, first)) = reports.first(|_| true) else {
+            return Ok(Move::To(Phase::Awaiting(
+                found.ok_or("none of the endpoints is a standby")?,
+            )));
+        };
+        let mut successor = reports.successor(self.cluster_id, &first)?;
+        successor.ballot = successor.ballot.max(self.ballot + 1);
+        let pledging = |is_forced, is_resumed| {
+            let predecessor = first.cluster_id;
+            Ok(Move::To(Phase::Pledging(Pledge { successor, predecessor, is_forced, is_resumed })))
+        };
+        if !found.as_ref().map_or(self.accepts_loss, |it| it.is_forced) {
+            // A held standby may be unable to follow, and to answer the others, until a pledge has lifted its hold.
+            let mut is_resumed = found.is_some() || reports.has_hold();
+            mutant!(KeepHoldsOfForcedRun => is_resumed = found.is_some());
+            return match without_leader(reports).filter(|_| !is_resumed) {
+                Some(why) => Ok(Move::Wait(why)),
+                None => pledging(false, std::mem::take(&mut is_resumed)),
+            };
+        }
+        match self.gate(reports)? {
+            Gate::Open => pledging(true, found.is_some()),
+            Gate::Wait(why) => Ok(Move::Wait(why)),
+            Gate::Alive(why) if found.is_some() => Err(format!(
+                "{why}. To finish the forced promotion, stop it. To move it without a loss, drop --accept-loss and leave out {}",
+                reports.finders(|_| true).join(", ")
+            )),
+            Gate::Alive(_) if reports.has_hold() => pledging(false, true),
+            Gate::Alive(why) => {
+                Err(format!("{why}. Without --accept-loss, the promotion loses nothing"))
             }
         }
-        self.ballot = ballot;
-        Ok(Ok(Phase::Pledging(Pledge {
-            successor,
-            predecessor: first.cluster_id,
-            is_forced: self.is_forced,
-            is_resumed: found.is_some(),
-        })))
     }
 
     /// Chooses the successor, once every standby is pledged. It is the one that has begun, if any has.
     ///
     /// A forced promotion is killed once A and B have joined its successor. If the next run made another of C, D and E, the
     /// five would never be one cluster. And if those two had been three, both would serve.
-    fn choose(
-        &mut self,
-        pledge: Pledge,
-        reports: &[&Report],
-    ) -> Result<Result<Phase, String>, String> {
-        let mut found = found_by(reports)?;
+    fn choose(&self, pledge: Pledge, reports: &Reports) -> Result<Move, String> {
+        let mut found = reports.found(&pledge.successor.voters)?;
         mutant!(IgnoreBegunSuccessor => found = None);
-        if let Some(handover) = found.take() {
-            check_has_all(&handover, pledge.successor.voters.iter())?;
-            check_not_given_up(&handover, reports)?;
-            self.resumes = true;
-            return Ok(Ok(if handover.is_forced {
-                Phase::Levelling(handover)
-            } else {
-                Phase::Beginning(handover)
-            }));
+        let phase = match (found.take(), pledge.is_forced) {
+            (Some(handover), _) if !handover.is_forced => Phase::Freeing(handover),
+            (Some(_), false) => Phase::Looking,
+            (None, false) if self.accepts_loss => Phase::Releasing,
+            (None, false) => Phase::CatchingUp(pledge.successor),
+            (None, true) if !self.accepts_loss => Phase::Looking,
+            (found, true) => {
+                if let Some(blocked) = self.blocked(reports)? {
+                    return Ok(blocked);
+                }
+                // An entry that a standby has taken, and not yet applied, may be a last entry.
+                if let Some((name, _)) = reports.first(|it| !it.is_settled) {
+                    return Ok(Move::Wait(format!("{name} is applying its last entries")));
+                }
+                let own = || Phase::Levelling(pledge.successor, furthest(reports));
+                found.map_or_else(own, Phase::Rejoining)
+            }
+        };
+        Ok(Move::To(phase))
+    }
+
+    fn level(&self, successor: Successor, until: Index, reports: &Reports) -> Result<Move, String> {
+        if let Some(instead) = self.unless_level(&successor, until, reports)? {
+            return Ok(instead);
         }
-        if !pledge.is_forced {
-            check_none_forced(reports)?;
-            return Ok(Ok(Phase::Closing(pledge)));
+        let (_, standby) = reports.first(|_| true).ok_or("none of the endpoints is a standby")?;
+        let handover = Handover { successor, last: standby.applied, is_forced: true };
+        Ok(Move::To(Phase::Claiming(handover)))
+    }
+
+    fn after_claim(&self, handover: Handover, reports: &Reports) -> Result<Move, String> {
+        let until = furthest(reports);
+        if until > handover.last.index {
+            return Ok(Move::To(Phase::Levelling(handover.successor, until)));
         }
-        // An entry that a standby has taken, and not yet applied, may be a last entry.
-        if let Some((name, _)) = first_not(reports, |it| it.is_settled) {
-            return Ok(Err(format!("{name} is applying its last entries")));
+        self.rejoin(handover, reports)
+    }
+
+    fn rejoin(&self, handover: Handover, reports: &Reports) -> Result<Move, String> {
+        let instead = self.unless_level(&handover.successor, handover.last.index, reports)?;
+        Ok(instead.unwrap_or(Move::To(Phase::Beginning(handover))))
+    }
+
+    /// What to do instead of going on, unless all standbys have the same state, at `until`, and the gate is open.
+    fn unless_level(
+        &self,
+        successor: &Successor,
+        until: Index,
+        reports: &Reports,
+    ) -> Result<Option<Move>, String> {
+        // A last entry from the archive, or a later run, has brought another successor. Or a late order has read the archive.
+        let has_other = !reports.finders(|id| id != successor.cluster_id).is_empty();
+        if has_other || (furthest(reports) > until && successor.ballot == self.ballot) {
+            return Ok(Some(Move::To(Phase::Looking)));
         }
-        let mut last = standbys(reports).map(|(_, it)| it.applied).max_by_key(|it| it.index);
-        mutant!(BeginAtAnyStandby => last = standbys(reports).map(|(_, it)| it.applied).next());
-        let last = last.take().ok_or("none of the endpoints is a standby")?;
-        Ok(Ok(Phase::Levelling(Handover { successor: pledge.successor, last, is_forced: true })))
+        if let Some(blocked) = self.blocked(reports)? {
+            return Ok(Some(blocked));
+        }
+        if let Some((name, it)) = reports.first(|it| !it.is_settled || it.applied.index != until) {
+            let applied = it.applied.index;
+            return Ok(Some(Move::Wait(format!(
+                "{name} has got to revision {applied} of {until}"
+            ))));
+        }
+        reports.check_one_history().map(|()| None)
     }
 }
 
-fn standbys<'a>(reports: &[&'a Report]) -> impl Iterator<Item = (&'a str, Following)> {
-    reports.iter().filter_map(|report| match report.stage {
-        Stage::Standby(following) => Some((&*report.candidate.name, following)),
-        Stage::Voter { .. } => None,
-    })
+/// A standby of an earlier release says only whether it follows a leader now.
+fn sign_of(standby: &Following) -> Option<Sign> {
+    let now = Sign { heard: Heard::Leader, age: Duration::ZERO };
+    standby.sign.or((is_earlier_release(standby) && standby.has_leader).then_some(now))
 }
 
-fn first_not<'a>(
-    reports: &[&'a Report],
-    test: impl Fn(&Following) -> bool,
-) -> Option<(&'a str, Following)> {
-    standbys(reports).find(|(_, it)| !test(it))
+fn is_earlier_release(standby: &Following) -> bool {
+    standby.program_version < ClusterVersion::FOURTH.0
 }
 
-/// The one successor that any of the standbys has found.
-fn found_by(reports: &[&Report]) -> Result<Option<Handover>, String> {
-    let mut found = reports.iter().filter_map(|it| Some((&it.candidate.name, it.found.as_ref()?)));
-    let Some((name, handover)) = found.next() else { return Ok(None) };
-    let id = handover.successor.cluster_id;
-    match found.find(|(_, it)| it.successor.cluster_id != id) {
-        None => Ok(Some(handover.clone())),
-        Some((other, theirs)) => Err(format!(
-            "{name} has gone on to cluster {id:x}, and {other} to cluster {:x}. At most one of those has a majority: \
-             see `tidemark status`",
-            theirs.successor.cluster_id
-        )),
+/// The last entry that any standby has, or has been let take.
+fn furthest(reports: &Reports) -> Index {
+    let mut ends = reports.standbys().map(|(_, it)| it.hold.unwrap_or(it.applied.index));
+    mutant!(BeginAtAnyStandby => return ends.next().unwrap_or_default());
+    ends.by_ref().max().unwrap_or_default()
+}
+
+fn without_leader(reports: &Reports) -> Option<String> {
+    let (name, _) = reports.first(|it| !it.has_leader)?;
+    Some(format!(
+        "{name} does not hear from a leader of the old cluster. If that region is lost, make sure that \
+         its nodes stay stopped, and add --accept-loss"
+    ))
+}
+
+fn after_catching_up(successor: Successor, reports: &Reports) -> Move {
+    let lagging = reports.first(|it| !it.is_close);
+    let lagging = lagging.map(|(name, _)| format!("{name} lags behind the old cluster"));
+    match without_leader(reports).or(lagging) {
+        Some(why) => Move::Wait(why),
+        None if reports.first(is_earlier_release).is_some() => {
+            Move::To(Phase::HandingOver(successor))
+        }
+        None => Move::To(Phase::Preparing(successor)),
     }
 }
 
-fn check_has_all<'a>(
-    handover: &Handover,
-    mut asked: impl Iterator<Item = &'a Candidate>,
-) -> Result<(), String> {
-    let successor = &handover.successor;
-    asked.find(|it| !successor.has(it.disk)).map_or(Ok(()), |outsider| {
-        Err(format!(
-            "another promotion has made cluster {:x} of {}, and the disk of {} is not among those. To finish that \
-             promotion, name only its standbys",
-            successor.cluster_id,
-            successor.names(),
-            outsider.name
-        ))
-    })
-}
-
-/// A successor that does not serve is never finished once a later run has started afresh.
-///
-/// A joins a successor, and hangs. A run with B and C claims the archive for another, and is killed. If a third run finished
-/// the first successor, that would serve, find the later one's claim or one of its voters, and halt.
-fn check_not_given_up(handover: &Handover, reports: &[&Report]) -> Result<(), String> {
-    mutant!(FinishGivenUpSuccessor => return Ok(()));
-    let successor = &handover.successor;
-    if reports.iter().any(|it| it.stage == Stage::Voter { is_ready: true })
-        || first_not(reports, |it| it.fresh_start <= successor.ballot).is_none()
-    {
+fn check_no_other(own: &Successor, reports: &Reports) -> Result<(), String> {
+    let others = reports.finders(|id| id != own.cluster_id);
+    if others.is_empty() {
         return Ok(());
     }
-    let joined = reports.iter().filter(|it| it.found.is_some()).map(|it| &*it.candidate.name);
-    Err(format!(
-        "a later promotion has given up cluster {:x}. To finish that promotion, leave out {}",
-        successor.cluster_id,
-        joined.collect::<Vec<_>>().join(", ")
-    ))
-}
-
-/// No planned run lifts the holds of a forced one that has started afresh, since that may have a claim or a voter by now.
-///
-/// A planned run looks at A, B and C, and stalls. The region is lost, and a run that forces B and C claims the archive. The
-/// first has the higher ballot, by A's clock. If it let B and C take a last entry from A, that successor would serve, and then
-/// halt for the claim: a forced successor always counts as later than a planned one.
-fn check_none_forced(reports: &[&Report]) -> Result<(), String> {
-    mutant!(LiftHoldsOfForcedRun => return Ok(()));
-    first_not(reports, |it| it.fresh_start == 0).map_or(Ok(()), |(name, _)| {
-        Err(format!(
-            "a forced promotion of {name} may have taken effect. To finish it, keep the old cluster stopped, and add \
-             --accept-loss. If it has finished without {name}, stop {name} and run `tidemark recover DIR --rejoin` there. \
-             To give it up, do that on each of its standbys, but only if none of them has served as a voter"
-        ))
-    })
-}
-
-/// Standbys at one index must have one state. Two differ only if the old cluster was rolled back, or they follow two copies of it.
-fn check_one_history(reports: &[&Report]) -> Result<(), String> {
-    let Some((name, first)) = standbys(reports).next() else { return Ok(()) };
-    let other = first_not(reports, |it| (it.applied, it.hash) == (first.applied, first.hash));
-    other.map_or(Ok(()), |(other, _)| {
-        Err(format!(
-            "{name} and {other} have different histories up to revision {}. Leave out the standbys of one",
-            first.applied.index
-        ))
-    })
-}
-
-fn await_serving(
-    handover: Handover,
-    reports: &[&Report],
-    silence: Option<String>,
-) -> Result<Step, String> {
-    found_by(reports)?;
-    if reports.iter().any(|it| it.stage == Stage::Voter { is_ready: true }) {
-        return Ok(Step::Serves(handover));
-    }
-    let standby =
-        standbys(reports).next().map(|(name, _)| format!("{name} has yet to take its seat"));
-    Ok(Step::Wait(
-        standby.or(silence).unwrap_or_else(|| "the new cluster has no leader yet".to_owned()),
-    ))
+    Err(format!("another promotion has taken {} meanwhile", others.join(", ")))
 }

@@ -8,8 +8,9 @@ use tidemark_kv::{Command, Context, Patch, Refusal, Request, revision};
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
+use super::feed::cluster_replaced;
 use super::freshness::Freshness;
-use super::message::{Message, is_relayed};
+use super::message::{Message, addressee_of, is_relayed};
 use super::{LinkId, Output};
 use crate::admission::Attempt;
 use crate::applying::Applying;
@@ -29,6 +30,8 @@ pub(super) struct Situation {
     /// The last entry that the store has applied.
     pub applied: Index,
     pub context: Context,
+    /// The cluster that the state is of.
+    pub cluster_id: Option<u64>,
     /// Whether users are on, or this is not known.
     pub has_users: bool,
 }
@@ -162,6 +165,14 @@ impl Calls {
         }
     }
 
+    /// The state has gone on from this cluster to a successor. Ends the waiting calls that were for that cluster alone.
+    pub fn handle_cluster_replaced(&mut self, former: u64) {
+        let is_bound = |it: &mut Call| addressee_of(&it.operation, Some(former)).is_some();
+        for call in self.unsent.extract_if(.., is_bound).collect::<Vec<_>>() {
+            self.answer(&call, Err(cluster_replaced()));
+        }
+    }
+
     pub fn is_owed_by(&self, link: LinkId) -> bool {
         self.sent.values().any(|(asked, _)| *asked == link)
     }
@@ -232,7 +243,8 @@ impl Calls {
         for call in self.unsent.extract_if(.., |call| !call.cancellation.is_cancelled()) {
             self.sent_count += 1;
             let (id, attempt) = (self.sent_count, Some((call.operation.clone(), call.allowance)));
-            outputs.push(Output::Send(link, Message::Call { id, attempt }));
+            let addressee = addressee_of(&call.operation, situation.cluster_id);
+            outputs.push(Output::Send(link, Message::Call { id, addressee, attempt }));
             self.sent.insert(id, (link, call));
         }
         let covers_refusals = self.shown_by_sources.is_request_due(self.now);

@@ -11,9 +11,33 @@ use tidemark_mutant::mutant;
 use tidemark_replica::ClusterVersion;
 
 use super::message::{Hello, Signal};
+use crate::failure::Failure;
 
 /// Void entries have no bytes, so a read is bounded in entries too.
 const READ_ENTRIES_MAX: u64 = 4096;
+
+/// The refusal of a source that has nothing to offer, whoever asks.
+pub const NOT_SERVING: &str = "it is not serving: see its status";
+/// The refusal of a source that cannot tell yet whom it admits.
+pub const NOT_CAUGHT_UP: &str = "it has not caught up yet";
+
+/// Whether a refusal says nothing of the standby's admission. Sources of every release use the same words.
+pub(super) fn is_passing_refusal(why: &str) -> bool {
+    [NOT_SERVING, NOT_CAUGHT_UP].contains(&why)
+}
+
+/// Refuses a call that a standby has made for another cluster than that of the source which gets it.
+///
+/// A standby is told to ask its cluster to hand over, and loses its source. Another standby has asked too, and the first next links
+/// to the successor. If that took the call, it would hand over to itself, or to the loser of two promotions.
+pub fn check_addressee(addressee: Option<u64>, ours: Option<u64>) -> Result<(), Failure> {
+    mutant!(RelayToAnyCluster => return Ok(()));
+    if addressee.is_some_and(|it| Some(it) != ours) { Err(cluster_replaced()) } else { Ok(()) }
+}
+
+pub(super) fn cluster_replaced() -> Failure {
+    Failure::Unavailable("a promotion has replaced the cluster that this call was for".to_owned())
+}
 
 /// What a source knows when it decides whether to serve a standby.
 pub struct Door<'a> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidemark_kv::auth::Policy;
 use tidemark_kv::fork::Evidence;
-use tidemark_log::{Entry, Index, Notice, Op, Position, Terms};
+use tidemark_log::{Entry, Index, Meta, Notice, Op, Position, Terms};
 use tidemark_replica::{Membership, Stall};
 
 use super::message::Message;
@@ -43,7 +43,7 @@ pub struct Found {
     pub terms: Terms,
     /// The hashes of the log's last entry and of the last that was [installed](Output::Install), as far as they are known.
     pub hashes: Vec<(Position, u64)>,
-    /// The cluster to follow, if an operator has named one. A state of any other only shortens the first fetch.
+    /// The cluster that it has followed, which counts if the state is lost.
     pub follows: Option<u64>,
 }
 
@@ -127,6 +127,6 @@ pub enum Output {
     Snapshot,
     /// Make the [candidacy](super::Standby::candidacy) durable, and keep trying if that fails.
     SaveCandidacy,
-    /// Close the log, and start again. It now has the identity of a voter.
-    Restart,
+    /// Close the log, open it in its cluster's mode with this identity of a voter, and start again.
+    TakeSeat(Meta),
 }

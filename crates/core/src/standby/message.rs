@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tidemark_log::{Entry, Index, Mode, Position, Term};
-use tidemark_replica::DiskId;
 use tidemark_replica::wire::WireError;
+use tidemark_replica::{Change, ClusterVersion, DiskId, Losses, Membership};
 
 use crate::archive::run::{decode_entries, put_entries};
 use crate::call::{Allowance, Answer, Operation};
@@ -50,6 +50,39 @@ pub struct Standing {
     pub base: Index,
     /// The last entry that it would give.
     pub through: Index,
+    /// The clusters before its predecessor. It is sent [beside](Signal::StandingWith) the other fields.
+    #[serde(skip)]
+    pub ancestry: Ancestry,
+}
+
+/// What tells a standby that has missed several promotions whether a cluster has all its entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestry {
+    /// The clusters that promotions have replaced on the way to its predecessor.
+    pub clusters: Vec<u64>,
+    /// All that the cluster may lack of those.
+    pub losses: Losses,
+}
+
+impl Standing {
+    /// What a node with this membership says of its cluster to the standby that has sent `hello`. The other fields keep their defaults.
+    pub fn of(membership: &Membership, hello: &Hello) -> Self {
+        let predecessors = &membership.succession.predecessors;
+        let is_told = predecessors.len() > 1 && hello.program_version >= ClusterVersion::FOURTH.0;
+        let ancestry = is_told.then(|| Ancestry {
+            clusters: predecessors[1..].to_vec(),
+            losses: membership.losses.clone(),
+        });
+        Self {
+            cluster_id: membership.cluster_id().unwrap_or_default(),
+            root: membership.lineage().unwrap_or_default().root,
+            predecessor: (predecessors.first().copied())
+                .zip(membership.seeded.map(|it| it.seed_last.index)),
+            mode: membership.cluster.map(|it| it.mode).unwrap_or_default(),
+            ancestry: ancestry.unwrap_or_default(),
+            ..Self::default()
+        }
+    }
 }
 
 /// Every message but those which have a body. A variant is sent as its place in this list, so new ones go last.
@@ -74,6 +107,8 @@ pub enum Signal {
     Ask { id: u64, age_max: Duration },
     /// An index that covers every write acknowledged until so long ago, unless no majority has confirmed one.
     ReadIndex { id: u64, found: Option<(Index, Duration)> },
+    /// How a [`Self::Standing`] that has an ancestry is sent, which only programs of version 13 read. It arrives as that.
+    StandingWith(Standing, Ancestry),
 }
 
 /// One message.
@@ -84,8 +119,9 @@ pub enum Message {
     Signal(Signal),
     /// Committed entries that follow the last ones. There is at least one.
     Entries(Vec<Entry>),
-    /// The standby passes on one attempt at a call. It is `None` if it cannot be understood.
-    Call { id: u64, attempt: Option<(Operation, Allowance)> },
+    /// The standby passes on one attempt at a call. It is `None` if it cannot be understood. A change of the cluster has an
+    /// [addressee](super::check_addressee), unless the standby is of an earlier release.
+    Call { id: u64, addressee: Option<u64>, attempt: Option<(Operation, Allowance)> },
     /// The source's answer to that attempt.
     Answer { id: u64, answer: Answer },
 }
@@ -115,16 +151,21 @@ impl Message {
             postcard::to_io(&header, (&mut *out).writer()).expect("writing to memory cannot fail");
         };
         let as_members = match self {
+            Self::Signal(Signal::Standing(mut it)) if it.ancestry != Ancestry::default() => {
+                let ancestry = std::mem::take(&mut it.ancestry);
+                return put(Header::Signal(Signal::StandingWith(it, ancestry)));
+            }
             Self::Signal(signal) => return put(Header::Signal(signal)),
             Self::Entries(entries) => {
                 put(Header::Entries(entries[0].index));
                 out.reserve(weight(&entries) as usize);
                 return put_entries(&entries, out);
             }
-            Self::Call { id, attempt: Some((operation, allowance)) } => {
-                PeerMessage::Forward { id, to: DiskId(0), term: Term(0), operation, allowance }
+            Self::Call { id, addressee, attempt: Some((operation, allowance)) } => {
+                let to = DiskId(addressee.unwrap_or(0));
+                PeerMessage::Forward { id, to, term: Term(0), operation, allowance }
             }
-            Self::Call { id, attempt: None } => PeerMessage::Unreadable { id },
+            Self::Call { id, attempt: None, .. } => PeerMessage::Unreadable { id },
             Self::Answer { id, answer } => PeerMessage::Answer { id, answer, hash: None },
         };
         put(Header::AsMembers);
@@ -138,7 +179,12 @@ impl Message {
         bytes.advance(bytes.len() - rest.len());
         match header {
             Header::Signal(signal) if bytes.is_empty() && signal.highest_index() < INDEX_MAX => {
-                Ok(Self::Signal(signal))
+                Ok(Self::Signal(match signal {
+                    Signal::StandingWith(it, ancestry) => {
+                        Signal::Standing(Standing { ancestry, ..it })
+                    }
+                    signal => signal,
+                }))
             }
             Header::Signal(_) => Err(WireError("bad signal")),
             Header::Entries(first) => decode_entries(bytes, first)
@@ -146,10 +192,19 @@ impl Message {
                 .map(Self::Entries)
                 .ok_or(WireError("bad entries")),
             Header::AsMembers => match PeerMessage::decode(bytes)? {
-                PeerMessage::Forward { id, operation, allowance, .. } if is_relayed(&operation) => {
-                    Ok(Self::Call { id, attempt: Some((operation, allowance)) })
+                PeerMessage::Forward { id, to, mut operation, allowance, .. }
+                    if is_relayed(&operation) =>
+                {
+                    let addressee = Some(to.0).filter(|it| *it != 0);
+                    if let Operation::Change(Change::HandOver { predecessor, .. }) = &mut operation
+                    {
+                        *predecessor = addressee;
+                    }
+                    Ok(Self::Call { id, addressee, attempt: Some((operation, allowance)) })
                 }
-                PeerMessage::Unreadable { id } => Ok(Self::Call { id, attempt: None }),
+                PeerMessage::Unreadable { id } => {
+                    Ok(Self::Call { id, addressee: None, attempt: None })
+                }
                 PeerMessage::Answer { id, answer, .. } => Ok(Self::Answer { id, answer }),
                 _ => Err(WireError("only members send that")),
             },
@@ -160,7 +215,7 @@ impl Message {
 impl Signal {
     fn highest_index(&self) -> Index {
         match self {
-            Self::Standing(it) => it.base.max(it.through),
+            Self::Standing(it) | Self::StandingWith(it, _) => it.base.max(it.through),
             Self::Follow(index)
             | Self::Meets { position: Position { index, .. }, .. }
             | Self::ReadIndex { found: Some((index, _)), .. } => *index,
@@ -172,4 +227,13 @@ impl Signal {
 /// Whether a standby may pass on an operation of this kind.
 pub(super) fn is_relayed(operation: &Operation) -> bool {
     matches!(operation, Operation::Kv(_) | Operation::Change(_) | Operation::MoveLeader(_))
+}
+
+/// The cluster that an operation is for, if it may not go on to a successor. The standby's state is of the cluster `ours`.
+pub(super) fn addressee_of(operation: &Operation, ours: Option<u64>) -> Option<u64> {
+    match operation {
+        Operation::Change(Change::HandOver { predecessor, .. }) => predecessor.or(ours),
+        Operation::Change(_) | Operation::MoveLeader(_) => ours,
+        _ => None,
+    }
 }

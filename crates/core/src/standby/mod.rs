@@ -13,6 +13,7 @@
 //! | `freshness` | Asks for read indexes, and knows how old the state may be |
 //! | `calls` | Serves reads, and passes the other calls on |
 //! | `promotion` | Obeys `tidemark promote`, and becomes a voter |
+//! | `signs` | Knows whether the cluster may be alive |
 //! | `report` | The status |
 //! | `feed` | The source's side: whom it admits, and what it gives |
 //! | `message` | What the two send each other |
@@ -25,6 +26,7 @@ mod io;
 mod message;
 mod promotion;
 mod report;
+mod signs;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -39,10 +41,11 @@ use tidemark_replica::{Lineage, Membership, Stall, WatchLimit, WatchRefusal};
 
 use self::calls::{Calls, Situation, handle_of};
 use self::chain::{Break, Chain};
-pub use self::feed::{Door, Feed, Offer, Step};
+pub use self::feed::{Door, Feed, NOT_CAUGHT_UP, NOT_SERVING, Offer, Step, check_addressee};
 pub use self::io::{Config, Disk, Found, Input, LinkId, Output};
-pub use self::message::{Hello, Message, Signal, Standing, weight};
+pub use self::message::{Ancestry, Hello, Message, Signal, Standing, weight};
 use self::promotion::Prospects;
+use self::signs::Signs;
 use self::sources::{Choice, OUTRANKED, Sources};
 use crate::admission::{Admission, Client, Room};
 use crate::call::Answer;
@@ -77,6 +80,10 @@ pub struct Standby<C> {
     /// The log is lost, and the members are rolled back within one term. If the standby met them by the term alone, it would
     /// lay their later sales over sales that they have forgotten, and show a state that no cluster ever had.
     must_compare: bool,
+    /// Whether its own state could serve, although it may have set out to fetch a later one.
+    has_sound_state: bool,
+    /// When it last had a source, or a fetch under way.
+    supplied_at: Duration,
     /// Why it has stopped for good. It keeps its data.
     halt: Option<String>,
     /// The cluster that it follows, once it knows of one.
@@ -104,7 +111,8 @@ impl<C: Client> Standby<C> {
     /// Starts from what is on its disk.
     pub fn new(config: Config, found: Found) -> Self {
         let Found { applied, policy, membership, terms, hashes, follows } = found;
-        let cluster_id = follows.or(membership.cluster_id());
+        let membership = membership.in_force(applied.index, None);
+        let cluster_id = membership.cluster_id().or(follows);
         let is_usable = cluster_id.is_some()
             && cluster_id == membership.cluster_id()
             && applied.index >= terms.base().index;
@@ -123,6 +131,8 @@ impl<C: Client> Standby<C> {
             clock: Duration::ZERO,
             stage: if is_usable { Stage::Following } else { lacked },
             must_compare: chain.hash().is_none(),
+            has_sound_state: is_usable,
+            supplied_at: Duration::ZERO,
             halt: None,
             cluster_id,
             membership: if is_usable { membership } else { Membership::default() },
@@ -166,27 +176,31 @@ impl<C: Client> Standby<C> {
                     self.sources.note_satisfied(self.clock);
                 }
             }
-            Input::LinkLost(link, why) => self.close(link, &why),
+            Input::LinkLost(link, why) => {
+                self.note_failure(link, None);
+                self.close(link, &why);
+            }
             Input::Log(notice) => self.chain.handle_notice(&notice),
             Input::Applied(index, policy) => {
                 (self.applied, self.has_users) = (index, policy.is_on());
                 self.calls.applying.note_policy(index, policy);
                 self.calls.applying.note_stored(index);
+                if self.membership.successor().is_some() {
+                    self.take_membership(self.membership.clone().in_force(index, None));
+                }
             }
-            Input::Membership(membership) => {
-                self.cluster_id = membership.cluster_id().or(self.cluster_id);
-                self.membership = *membership;
-                self.note_succession();
-            }
+            Input::Membership(membership) => self.take_membership(*membership),
             Input::SnapshotBlocked => self.chain.submit(Op::Sync),
             Input::SnapshotSaved(index) => {
                 (self.snapshot, self.trimmed_at) = (index, Duration::ZERO);
             }
-            Input::CannotApply if self.stage == Stage::Following => {
-                self.stage = Stage::Lacking(self.chain.last().index);
-                self.close_all("this standby's own copy is damaged");
+            Input::CannotApply => {
+                self.has_sound_state = false;
+                if self.stage == Stage::Following {
+                    self.stage = Stage::Lacking(self.chain.last().index);
+                    self.close_all("this standby's own copy is damaged");
+                }
             }
-            Input::CannotApply => {}
             Input::Fetched(outcome) => self.handle_fetched(outcome),
             Input::Installed(position) => self.handle_installed(position),
             Input::CandidacySaved => self.handle_candidacy_saved(),
@@ -197,7 +211,13 @@ impl<C: Client> Standby<C> {
     pub fn poll(&mut self, outputs: &mut Vec<Output>) {
         if self.halt.is_none() && !matches!(self.stage, Stage::Fetching(..) | Stage::Installing(_))
         {
+            self.prospects.signs.note_asking(self.clock);
             self.sources.poll(self.clock, &mut self.outputs);
+        } else {
+            self.prospects.signs = Signs::default();
+        }
+        if self.sources.current().is_some() || matches!(self.stage, Stage::Fetching(..)) {
+            self.supplied_at = self.clock;
         }
         self.make_room();
         self.poll_departure();
@@ -286,6 +306,16 @@ impl<C: Client> Standby<C> {
         self.stage == Stage::Following && self.halt.is_none()
     }
 
+    fn take_membership(&mut self, membership: Membership) {
+        let former = std::mem::replace(&mut self.membership, membership).cluster_id();
+        let present = self.membership.cluster_id();
+        self.cluster_id = present.or(self.cluster_id);
+        if let Some(former) = former.filter(|_| former != present) {
+            self.calls.handle_cluster_replaced(former);
+        }
+        self.note_succession();
+    }
+
     fn live_link(&self) -> Option<LinkId> {
         let has_leader = self.sources.standing().is_some_and(|it| it.leader.is_some());
         self.sources.current().filter(|_| self.has_met && has_leader && self.is_following())
@@ -297,6 +327,7 @@ impl<C: Client> Standby<C> {
             link: self.live_link(),
             applied: self.applied,
             context: Context { version: self.membership.version, ..Context::default() },
+            cluster_id: self.membership.cluster_id(),
             has_users: self.has_users,
         }
     }
@@ -305,6 +336,7 @@ impl<C: Client> Standby<C> {
         self.disk = disk;
         for link in self.sources.links() {
             if self.sources.is_silent(link, self.clock) {
+                self.note_failure(link, None);
                 self.close(link, "it does not answer");
             } else if self.sources.is_former(link) && !self.calls.is_owed_by(link) {
                 self.close(link, OUTRANKED);
@@ -350,7 +382,10 @@ impl<C: Client> Standby<C> {
         let is_current = self.sources.current() == Some(link);
         match message {
             Message::Answer { id, answer } => self.calls.handle_answer(link, id, answer),
-            Message::Signal(Signal::Refused(why)) => self.close(link, &why),
+            Message::Signal(Signal::Refused(why)) => {
+                self.note_failure(link, Some(&why));
+                self.close(link, &why);
+            }
             Message::Signal(Signal::Standing(standing)) => self.take_standing(link, standing),
             _ if !is_current => {}
             Message::Signal(Signal::Meets { position, hash }) if !self.has_met => {
@@ -376,12 +411,23 @@ impl<C: Client> Standby<C> {
     /// standby fetched its state, it would serve the rehearsal's bookings, and give up what may be the last copy of today's.
     fn take_standing(&mut self, link: LinkId, standing: Standing) {
         let (theirs, is_ours) = (standing.cluster_id, self.is_own_cluster(&standing));
-        if self.membership.succession.predecessors.contains(&theirs) {
+        self.note_standing(link, &standing);
+        // The standby may have begun to fetch a successor's state, and still have the one from before.
+        let is_left = !is_ours && self.membership.cluster_id() == Some(theirs);
+        if is_left || self.membership.succession.predecessors.contains(&theirs) {
             return self.close(link, "a promotion has replaced its cluster");
         }
         let (root, through) = (self.membership.lineage().map(|it| it.root), standing.through);
+        // A standby that has lost its state knows no predecessor, and the members of one that has ended have no leader.
+        if !is_ours && root.is_none() && standing.leader.is_none() {
+            return self
+                .close(link, "it belongs to another cluster, and is in touch with no leader");
+        }
         if !is_ours && (root != Some(standing.root) || root == Some(Lineage::UNKNOWN_ROOT)) {
             return self.halt_for_cluster(link, theirs);
+        }
+        if self.may_be_given_up(&standing) {
+            return self.close(link, "it is in touch with no leader");
         }
         let (last, wanted) = match self.stage {
             Stage::Proving(position) => (Some(position.index), position.index),
@@ -411,7 +457,7 @@ impl<C: Client> Standby<C> {
         if !is_ours {
             return self.halt_for_cluster(link, theirs);
         }
-        if !self.may_install(through) {
+        if !self.may_install(theirs, through) {
             return self
                 .close(link, "it is beyond the entry at which a promotion holds this standby");
         }
@@ -495,7 +541,7 @@ impl<C: Client> Standby<C> {
         let source = self.sources.current().and_then(|it| self.sources.source_of(it));
         self.close_all("a state has been fetched");
         source.inspect(|it| self.sources.note_fetched(*it, None));
-        if is_proved && self.may_install(position.index) {
+        if is_proved && self.may_install(self.cluster_id.unwrap_or_default(), position.index) {
             self.stage = Stage::Installing((position, hash));
             self.outputs.push(Output::Install { position, hash });
         } else {
@@ -515,6 +561,7 @@ impl<C: Client> Standby<C> {
             self.chain.reset(position, hash);
         }
         (self.stage, self.snapshot, self.must_compare) = (Stage::Following, position.index, false);
+        self.has_sound_state = true;
     }
 
     fn handle_break(&mut self, link: LinkId, why: &Break) {

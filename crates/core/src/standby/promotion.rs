@@ -3,15 +3,25 @@
 use std::time::Duration;
 
 use tidemark_log::{Index, Op, Position};
-use tidemark_replica::{Candidate, DiskId, Handover, Membership, Seed, why_unfit};
+use tidemark_mutant::mutant;
+use tidemark_replica::{
+    Candidate, Change, ClusterVersion, DiskId, Handover, Membership, Seed, Successor, why_unfit,
+};
 
-use super::{Output, Standby, Standing};
+use super::feed::is_passing_refusal;
+use super::signs::Signs;
+use super::{LinkId, Output, Standby, Standing};
 use crate::admission::Client;
+use crate::archive::Claim;
 use crate::failure::Failure;
-use crate::promotion::{Candidacy, Following, Order, Pledge, Report, Stage};
+use crate::promotion::{
+    Candidacy, Duty, Findings, Following, Heard, Inquiry, Order, Pledge, Report, Sign, Stage,
+};
 
 /// A planned promotion stops the writes only while its standbys lag by less than this.
 const CLOSE_LAG_MAX: Duration = Duration::from_secs(1);
+/// Between two tries of a fetch, a source that works is found within this time.
+const STRANDED_FOR: Duration = Duration::from_secs(10);
 
 /// What a standby knows of promotions.
 pub(super) struct Prospects {
@@ -19,6 +29,7 @@ pub(super) struct Prospects {
     /// The successors to which this very process has been pledged. None of them had begun by then.
     pledged_to: Vec<u64>,
     departure: Departure,
+    pub signs: Signs,
 }
 
 /// The steps from joining a successor to restarting as its voter. After a crash they begin again.
@@ -33,7 +44,12 @@ enum Departure {
 impl Default for Prospects {
     fn default() -> Self {
         let candidacy = Candidacy::new(DiskId(0));
-        Self { candidacy, pledged_to: Vec::new(), departure: Departure::NotYet }
+        Self {
+            candidacy,
+            pledged_to: Vec::new(),
+            departure: Departure::NotYet,
+            signs: Signs::default(),
+        }
     }
 }
 
@@ -54,72 +70,64 @@ impl<C: Client> Standby<C> {
         &self.config.sources[source]
     }
 
-    /// Carries out an order, apart from what the host does for [`Order::HandOver`] and [`Order::Claim`].
+    /// Checks an order, and says what the host must do before it calls [`Self::obey`]. Nothing is promised yet.
+    pub fn duties(&mut self, order: &Order) -> Result<Vec<Duty>, Failure> {
+        self.give_up_stranded_fetch();
+        let Some(pledge) = self.check_order(order)? else { return Ok(Vec::new()) };
+        let first = |successor: &Successor| {
+            let (last, is_forced) = (self.applied_position(), pledge.is_forced);
+            let handover = Handover { successor: successor.clone(), last, is_forced };
+            handover.first_membership(&self.membership).expect("it follows a cluster")
+        };
+        let inquire = |successor, reads_after| {
+            let claim = Claim::of(&first(successor)).expect("a promotion has a claim");
+            Duty::Inquire(Inquiry { pledge: pledge.clone(), claim, reads_after }.into())
+        };
+        Ok(match order {
+            Order::Pledge(it)
+                if !it.is_resumed && it.successor.ballot > self.candidacy().ballot() =>
+            {
+                vec![Duty::Reach(first(&it.successor).into())]
+            }
+            Order::Prepare(it) => vec![Duty::Reach(first(it).into()), inquire(it, None)],
+            Order::HandOver(successor) if self.membership.successor().is_none() => {
+                let (predecessor, successor) = (Some(pledge.predecessor), successor.clone());
+                vec![Duty::HandOver(Change::HandOver { predecessor, successor })]
+            }
+            Order::Claim(it) => vec![inquire(&it.successor, self.reads_archive_after(it))],
+            _ => Vec::new(),
+        })
+    }
+
+    /// Carries out an order, whose [duties](Self::duties) have brought these findings.
     ///
     /// The standby is `own`, and its state has the running hash `hash`.
     pub fn obey(
         &mut self,
-        order: Order,
+        (order, mut findings): (Order, Findings),
         own: Candidate,
         hash: u64,
         time_of_day: u64,
     ) -> Result<Report, Failure> {
-        let (taken, has_begun) = (self.chain.last(), self.candidacy().begun().is_some());
-        if let Some(why) = &self.halt {
-            return Err(Failure::Rejected(why.clone()));
+        // The duties have taken time.
+        if self.check_order(&order)?.is_some() {
+            self.carry_out(order, &mut findings)?;
         }
-        if !self.is_following() && !has_begun {
-            return Err(Failure::Unavailable(self.explain_waiting()));
-        }
-        let (cluster_id, applied) =
-            (self.membership.cluster_id().unwrap_or_default(), self.applied_position());
-        let Prospects { candidacy, pledged_to, .. } = &mut self.prospects;
-        let before = (candidacy.ballot(), candidacy.hold());
-        match order {
-            Order::Pledge(pledge) => {
-                let successor = pledge.successor.cluster_id;
-                why_refused(&pledge, &self.membership, applied)
-                    .map_or(Ok(()), |why| Err(Failure::Rejected(why)))?;
-                candidacy.pledge(pledge, cluster_id, taken.index).map_err(Failure::Rejected)?;
-                if candidacy.ballot() != before.0 {
-                    pledged_to.push(successor);
-                    // The snapshot within the pause is then a small one.
-                    self.outputs.push(Output::Snapshot);
-                }
-            }
-            Order::Follow { ballot, until, starts_afresh } => {
-                candidacy.check_still_follows(cluster_id).map_err(Failure::Rejected)?;
-                candidacy.follow(ballot, until, starts_afresh).map_err(Failure::Rejected)?;
-                // A standby of a quiet cluster lags by nothing, although it could not take the last entry.
-                if until.is_none() && !has_begun && self.disk.is_full {
-                    return Err(Failure::Unavailable("its disk is full: make room".to_owned()));
-                }
-            }
-            Order::Begin { ballot, handover } => {
-                candidacy.begin(ballot, handover, applied).map_err(Failure::Rejected)?;
-            }
-            Order::Look | Order::HandOver(_) | Order::Claim(_) => {}
-        }
-        self.note_succession();
-        let hold = self.candidacy().hold();
-        if hold != before.1 && hold > Some(taken.index) {
-            // The old cluster is stopped, and each of its addresses may take seconds to fail.
-            let fellow = self.candidacy().fellows().next().map(|it| it.peer_address.clone());
-            let source = self.config.sources.iter().position(|it| Some(it) == fellow.as_ref());
-            source.inspect(|source| self.sources.try_next(*source));
-        }
-        if hold.is_some() && self.chain.durable() < taken.index {
+        let (taken, applied) = (self.chain.last(), self.applied_position());
+        if self.candidacy().hold().is_some() && self.chain.durable() < taken.index {
             self.chain.submit(Op::Sync);
         }
-
         let following = Following {
-            cluster_id,
+            cluster_id: self.membership.cluster_id().unwrap_or_default(),
             version: self.membership.version,
+            program_version: ClusterVersion::NEWEST.0,
             fresh_start: self.candidacy().fresh_start(),
+            hold: self.candidacy().hold(),
             applied,
             hash,
             is_settled: applied == taken && self.chain.durable() >= taken.index,
             has_leader: self.live_link().is_some(),
+            sign: self.sign(),
             is_close: self.calls.freshness.lag(self.clock).is_some_and(|it| it < CLOSE_LAG_MAX),
         };
         let begun = self.candidacy().begun();
@@ -129,8 +137,166 @@ impl<C: Client> Standby<C> {
             time_of_day,
             found: begun.cloned().or_else(|| Handover::of_last_entry(&self.membership)),
             stage: begun.map_or(Stage::Standby(following), |_| Stage::Voter { is_ready: false }),
-            warning: None,
+            warning: findings.warning,
         })
+    }
+
+    /// Goes back to the state that the standby has, if no source has helped with its fetch for a while. A restart would do the same.
+    ///
+    /// It has begun a fetch, and the region is lost. Or it is held, and each source has gone beyond the hold. If it waited for a
+    /// state before it took an order, no promotion that names it could go on.
+    fn give_up_stranded_fetch(&mut self) {
+        let is_stranded = self.has_sound_state && self.clock >= self.supplied_at + STRANDED_FOR;
+        if is_stranded && matches!(self.stage, super::Stage::Lacking(_) | super::Stage::Proving(_))
+        {
+            self.outputs.push(Output::Discard);
+            (self.stage, self.cluster_id) = (super::Stage::Following, self.membership.cluster_id());
+        }
+    }
+
+    /// Returns the pledge under which the standby would carry out an order now, or none if it would only report.
+    fn check_order<'a>(&'a self, order: &'a Order) -> Result<Option<&'a Pledge>, Failure> {
+        if let Some(why) = &self.halt {
+            return Err(Failure::Rejected(why.clone()));
+        }
+        if self.candidacy().begun().is_some() {
+            return Ok(None);
+        }
+        if !self.is_following() {
+            return Err(Failure::Unavailable(self.explain_waiting()));
+        }
+        let cluster_id = self.membership.cluster_id().unwrap_or_default();
+        let obeyed = |ballot| self.candidacy().obeyed(ballot, cluster_id);
+        let obeyed_for = |successor: &Successor, is_forced| {
+            let pledge = obeyed(successor.ballot)?;
+            mutant!(ObeyEarlierBallot => return Ok(pledge));
+            let is_same = pledge.successor == *successor && pledge.is_forced == is_forced;
+            is_same.then_some(pledge).ok_or_else(|| "it has pledged something else".to_owned())
+        };
+        let pledge = match order {
+            Order::Look => return Ok(None),
+            Order::Pledge(pledge) => why_refused(pledge, &self.membership, self.applied_position())
+                .map_or_else(|| self.candidacy().check_pledge(pledge, cluster_id), Err)
+                .map(|()| pledge),
+            Order::Follow { ballot, .. } | Order::Begin { ballot, .. } => obeyed(*ballot),
+            Order::Prepare(successor) | Order::HandOver(successor) => obeyed_for(successor, false),
+            Order::Claim(handover) => obeyed_for(&handover.successor, true),
+        };
+        let pledge = pledge.map_err(Failure::Rejected)?;
+        let is_forcing = match order {
+            Order::Pledge(it) => it.is_forced && it.successor.ballot > self.candidacy().ballot(),
+            order => matches!(order, Order::Begin { .. }),
+        };
+        if is_forcing {
+            self.check_no_sign()?;
+        }
+        Ok(Some(pledge))
+    }
+
+    /// A standby is neither held nor seated by force beside a sign of its cluster, whatever the command has seen.
+    ///
+    /// A forced run is killed, and its order to begin is still on its way when the old region returns. If A and B obeyed that, their
+    /// cluster would halt the old one. So would anybody's orders to a standby that was refused before it had heard of users.
+    fn check_no_sign(&self) -> Result<(), Failure> {
+        mutant!(BeginBesideLeader => return Ok(()));
+        let why = self.sign().map(|it| it.heard.explain(&self.config.name));
+        why.map_or(Ok(()), |why| Err(Failure::Unavailable(why)))
+    }
+
+    fn sign(&self) -> Option<Sign> {
+        self.prospects.signs.recent(self.config.sources.len(), self.clock)
+    }
+
+    fn carry_out(&mut self, order: Order, findings: &mut Findings) -> Result<(), Failure> {
+        let (taken, applied) = (self.chain.last().index, self.applied_position());
+        let Prospects { candidacy, pledged_to, .. } = &mut self.prospects;
+        let hold_before = candidacy.hold();
+        match order {
+            Order::Pledge(pledge) if pledge.successor.ballot > candidacy.ballot() => {
+                pledged_to.push(pledge.successor.cluster_id);
+                candidacy.pledge(pledge, taken);
+                // The snapshot within the pause is then a small one.
+                self.outputs.push(Output::Snapshot);
+            }
+            Order::Follow { until, starts_afresh, .. } => {
+                candidacy.follow(until.map(|it| it.max(taken)), starts_afresh);
+                // A standby of a quiet cluster lags by nothing, although it could not take the last entry.
+                if until.is_none() && self.disk.is_full {
+                    return Err(Failure::Unavailable("its disk is full: make room".to_owned()));
+                }
+            }
+            Order::Claim(handover) => self.take_archived(&handover, findings),
+            Order::Begin { handover, .. } => {
+                candidacy.begin(handover, applied).map_err(Failure::Rejected)?;
+            }
+            _ => {}
+        }
+        self.note_succession();
+        let hold = self.candidacy().hold();
+        if hold != hold_before && hold > Some(self.chain.last().index) {
+            // The old cluster is stopped, and each of its addresses may take seconds to fail.
+            let fellow = self.candidacy().fellows().next().map(|it| it.peer_address.clone());
+            let source = self.config.sources.iter().position(|it| Some(it) == fellow.as_ref());
+            source.inspect(|source| self.sources.try_next(*source));
+        }
+        Ok(())
+    }
+
+    /// The entry after which the archive is read for this successor, if it still is.
+    fn reads_archive_after(&self, handover: &Handover) -> Option<Index> {
+        let last = handover.last;
+        let is_due =
+            self.chain.last() == last && self.candidacy().may_read_archive_after(last.index);
+        is_due.then_some(last.index)
+    }
+
+    /// Takes entries from the archive as it would from a source, if their links prove that they follow on.
+    fn take_archived(&mut self, handover: &Handover, findings: &mut Findings) {
+        if self.reads_archive_after(handover).is_none() {
+            return;
+        }
+        let entries = std::mem::take(&mut findings.entries);
+        let has_later = !entries.is_empty();
+        if has_later && self.chain.hash().is_some() && self.chain.append(&entries).is_ok() {
+            self.close_all("entries have been taken from the archive");
+            self.calls.applying.commit(self.chain.last().index, entries);
+        } else if has_later {
+            findings.warning = Some(format!(
+                "the archive has later writes, but they may be of another history than {}'s",
+                self.config.name
+            ));
+        }
+        self.prospects.candidacy.note_archive_read(self.chain.last().index);
+    }
+
+    /// Takes what a source says of itself, whether or not the standby goes on to follow it.
+    pub(super) fn note_standing(&mut self, link: LinkId, standing: &Standing) {
+        let source = self.sources.source_of(link).expect("it is open");
+        let has_leader = standing.leader.is_some() && !standing.route.contains(&self.config.name);
+        let mut is_sign = has_leader && Some(standing.cluster_id) == self.membership.cluster_id();
+        mutant!(HearOnlyWhileFollowing => is_sign &= self.live_link() == Some(link));
+        self.prospects.signs.note(
+            source,
+            std::mem::take(&mut is_sign).then_some(Heard::Leader),
+            self.clock,
+        );
+        if let Some((_, kept)) = standing.predecessor
+            && has_leader
+            && self.is_succeeded_by(standing)
+        {
+            let applied = self.applied_position();
+            self.prospects.candidacy.note_successor((standing.cluster_id, kept), applied);
+        }
+    }
+
+    /// Takes a source's refusal, or with `None` its failure. A fellow's refusal says nothing of the old cluster.
+    pub(super) fn note_failure(&mut self, link: LinkId, refusal: Option<&str>) {
+        let Some(source) = self.sources.source_of(link) else { return };
+        let address = &self.config.sources[source];
+        let is_fellow = self.candidacy().fellows().any(|it| it.peer_address == *address);
+        let mut refusal = refusal.filter(|it| !is_fellow && !is_passing_refusal(it));
+        mutant!(TakeRefusalForLoss => refusal = None);
+        self.prospects.signs.note(source, refusal.take().map(|_| Heard::Refusal), self.clock);
     }
 
     fn applied_position(&self) -> Position {
@@ -163,20 +329,36 @@ impl<C: Client> Standby<C> {
     /// The last entry that may be taken, if there is a limit.
     pub(super) fn intake_limit(&self) -> Option<Index> {
         let candidacy = self.candidacy();
-        candidacy.begun().map(|it| it.last.index.max(self.chain.last().index)).or(candidacy.hold())
+        let seated = candidacy.begun().map(|it| it.last.index.max(self.chain.last().index));
+        mutant!(FollowWhilePledged => return seated);
+        seated.or(candidacy.hold())
     }
 
-    /// Whether a state that ends at `index` may take the place of this one.
-    pub(super) fn may_install(&self, index: Index) -> bool {
-        self.prospects.departure == Departure::NotYet
-            && self.candidacy().hold().is_none_or(|it| index <= it)
+    /// Whether a state of that cluster, which ends at `index`, may take the place of this one.
+    pub(super) fn may_install(&self, cluster_id: u64, index: Index) -> bool {
+        let awaited = self.candidacy().begun().filter(|it| it.successor.cluster_id != cluster_id);
+        let limit = awaited.map(|it| it.last.index).or(self.candidacy().hold());
+        self.prospects.departure == Departure::NotYet && limit.is_none_or(|it| index <= it)
     }
 
     /// A promoted cluster counts as ours if it has every entry that we have. Otherwise this may be the last copy of some writes.
     pub(super) fn is_succeeded_by(&self, standing: &Standing) -> bool {
-        standing.predecessor.is_some_and(|(id, last)| {
-            Some(id) == self.cluster_id && self.chain.last().index <= last
-        })
+        let (Some(ours), last) = (self.cluster_id, self.chain.last().index) else { return false };
+        let ancestry = &standing.ancestry;
+        match standing.predecessor {
+            Some((id, kept)) if id == ours => last <= kept,
+            _ => ancestry.clusters.contains(&ours) && ancestry.losses.covering(last).is_none(),
+        }
+    }
+
+    /// Whether a source may be a voter of a forced successor that has never served. Its log begins beyond all that it has kept.
+    ///
+    /// A has joined a successor, and the old region returns. If B fetched A's state, it could never follow the old cluster again.
+    /// If C had taken a later entry, it would halt for a cluster that never was.
+    pub(super) fn may_be_given_up(&self, standing: &Standing) -> bool {
+        mutant!(FollowUnservedSuccessor => return false);
+        let has_jumped = |(id, kept)| Some(id) == self.cluster_id && standing.base > kept;
+        standing.leader.is_none() && standing.predecessor.is_some_and(has_jumped)
     }
 
     /// Takes the next step towards the seat in a successor, if one is due.
@@ -201,8 +383,11 @@ impl<C: Client> Standby<C> {
     }
 
     /// The log's identity is the commit point. The next start finds it, and goes on as a member.
+    ///
+    /// The host writes it only once the log is closed. A standby's log is relaxed, so after a power cut a strict voter could not
+    /// tell how much of it was lost, and would wait for an operator.
     pub(super) fn handle_candidacy_saved(&mut self) {
-        let Prospects { candidacy, pledged_to, departure } = &self.prospects;
+        let Prospects { candidacy, pledged_to, departure, .. } = &self.prospects;
         let Some(handover) = candidacy.begun().filter(|_| *departure == Departure::Recording)
         else {
             return;
@@ -220,8 +405,7 @@ impl<C: Client> Standby<C> {
             "this standby becomes a voter of cluster {:x}; starting again",
             successor.cluster_id
         );
-        self.chain.submit(Op::Save(meta));
-        self.outputs.push(Output::Restart);
+        self.outputs.push(Output::TakeSeat(meta));
         self.prospects.departure = Departure::Restarting;
     }
 }

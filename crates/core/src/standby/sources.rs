@@ -176,9 +176,13 @@ impl Sources {
         now: Duration,
     ) -> Option<Choice> {
         let is_on_trial = self.trial == Some(link);
+        // One that is behind could not take our later entries while we named it in our route.
+        let is_behind = last.is_some_and(|it| standing.through < it);
+        let is_useless =
+            standing.leader.is_none() && (is_behind || is_on_trial && standing.through < wanted);
         let choice = if standing.route.contains(&self.own_name) {
             Some(Choice::Pass("it has this standby's name, or takes its entries from it"))
-        } else if is_on_trial && standing.leader.is_none() && standing.through < wanted {
+        } else if is_useless {
             Some(Choice::Pass("it is in touch with no leader"))
         } else {
             is_on_trial.then(|| self.choose(self.links[&link].source, &standing, last, now))
@@ -200,7 +204,8 @@ impl Sources {
             last.is_some_and(|last| theirs.base > last || self.listed[source].lacks_entries);
         if let Some((current, ours)) = self.current.zip(self.standing()) {
             // A source that is cut off from the members keeps its link, and its log, for ever.
-            if lacks_entries && theirs.leader.is_some() && now > self.satisfied_at + STARVED_FOR {
+            let is_no_worse = theirs.leader.is_some() || ours.leader.is_none();
+            if lacks_entries && is_no_worse && now > self.satisfied_at + STARVED_FOR {
                 return Choice::Fetch;
             }
             let is_earlier =

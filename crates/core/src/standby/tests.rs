@@ -22,8 +22,11 @@ fn random_message(rng: &mut Rng) -> Message {
     match rng.u8(..13) {
         0 => Signal::Hello(Hello { program_version: rng.u32(..), name: text }).into(),
         1 => Signal::Refused(text).into(),
-        2 => Signal::Standing(Standing { route: vec![text], base: index, ..Standing::default() })
-            .into(),
+        2 => {
+            let mut standing = Standing { route: vec![text], base: index, ..Standing::default() };
+            standing.ancestry.clusters.extend(rng.bool().then_some(id));
+            Signal::Standing(standing).into()
+        }
         3 => Signal::Follow(index).into(),
         4 => Signal::Meets { position, hash: rng.bool().then_some(id) }.into(),
         5 => Signal::Gone.into(),
@@ -42,7 +45,8 @@ fn random_message(rng: &mut Rng) -> Message {
         10 => {
             let request = Some(Requests::new(id).next(9)).filter(|it| it.validate().is_ok());
             let attempt = request.map(|it| (Operation::Kv(Arc::new(it)), Allowance::default()));
-            Message::Call { id, attempt }
+            let addressee = attempt.as_ref().and(rng.bool().then_some(id | 1));
+            Message::Call { id, addressee, attempt }
         }
         11 => {
             let reply = EncodedResponse { revision: rng.i64(0..), body: vec![bytes] };

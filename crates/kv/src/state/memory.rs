@@ -45,6 +45,11 @@ impl MemoryState {
         Ok(())
     }
 
+    /// Goes on after this position, as a cluster does that begins far beyond its seed.
+    pub fn skip_to(&mut self, position: tidemark_log::Position) {
+        self.progress.position = position;
+    }
+
     fn write(&mut self, write: Write) {
         write.apply_to(&mut self.policy);
         match write {

@@ -21,11 +21,31 @@ macro_rules! promotions {
             IgnoreBegunSuccessor,
             /// A promotion finishes a successor although a later one has been chosen in its place.
             FinishGivenUpSuccessor,
-            /// A planned promotion lets standbys take entries again, although a forced one may have claimed the archive.
-            LiftHoldsOfForcedRun,
+            /// A planned promotion waits for a leader that held standbys cannot follow.
+            KeepHoldsOfForcedRun,
+            /// A command without `--accept-loss` finishes a forced successor that does not serve.
+            FinishWithoutConsent,
+            /// A standby joins a forced successor although it hears from the old cluster.
+            BeginBesideLeader,
+            /// A standby takes no notice of a leader that it cannot follow.
+            HearOnlyWhileFollowing,
+            /// A standby takes a cluster that refuses it for a lost one.
+            TakeRefusalForLoss,
+            /// A standby follows a forced successor that has never served, or halts for it.
+            FollowUnservedSuccessor,
+            /// A voter of a forced successor that has never served stops the members that dial it.
+            AnnounceUnservedSuccessor,
+            /// A planned promotion reserves nothing in the archive.
+            MoveWithoutReservation,
+            /// A forced promotion gives up writes that the archive has.
+            IgnoreArchivedWrites,
+            /// A source takes a standby's change of the cluster, whichever cluster that was for.
+            RelayToAnyCluster,
+            /// A disk that has lost its log takes the last entry in its state for its own membership.
+            StayInPredecessor,
             /// A cluster hands over for a promotion that had set out to replace its predecessor.
             HandOverForAnyPredecessor,
-            /// A forced promotion takes the archive from a rival that may have won.
+            /// A promotion goes on although a rival that may have won has the archive.
             ClaimFromRival,
         } }
     };

@@ -179,7 +179,8 @@ impl Recovery {
         // A disk that has lost its identity belongs to the cluster that its data came from.
         let mut is_cluster_known = true;
         if !cluster.is_known() && (state.is_some() || remains.kept.index.0 > 0) {
-            let membership = remains.membership().cloned();
+            let membership =
+                remains.membership().map(|it| it.clone().in_force(remains.kept.index, None));
             is_cluster_known = membership.is_some();
             identity.membership = membership.unwrap_or_else(unknown_membership);
         }

@@ -17,9 +17,12 @@ use tidemark_log::{Index, Meta, Position, Term};
 use tidemark_mutant::mutant;
 
 use crate::address::is_same_address;
+use crate::ids::Name;
 use crate::node::context::Context;
 use crate::saved::identity::Identity;
-use crate::saved::membership::{Candidate, ClusterConfig, MEMBERS_MAX, Membership, Successor};
+use crate::saved::membership::{
+    Candidate, ClusterConfig, Lineage, MEMBERS_MAX, Membership, Successor,
+};
 use crate::saved::seed::Seed;
 
 /// The archive may have been out of reach during so many promotions.
@@ -103,6 +106,27 @@ impl Handover {
     }
 }
 
+impl Membership {
+    /// The names of its members, and of those that it or an earlier cluster has had.
+    pub fn all_names(&self) -> impl Iterator<Item = Name> {
+        self.members.iter().map(|it| &it.name).chain(&self.former_names).map(Name::plain)
+    }
+
+    /// Says which cluster a disk belongs to, if this is the last membership in its state, which has `applied` so far. It is this
+    /// one's, except that **a last entry means the successor, if the state has gone beyond it, or the disk has `joined` that.**
+    ///
+    /// A planned successor's state names the old cluster until its next snapshot. A voter that lost its log would take itself for an
+    /// old member, and `recover` would take its state for another cluster's.
+    #[must_use]
+    pub fn in_force(self, applied: Index, joined: Option<u64>) -> Self {
+        mutant!(StayInPredecessor => return self);
+        let has_gone_on =
+            |it: &Handover| applied > it.last.index || joined == Some(it.successor.cluster_id);
+        let handover = Handover::of_last_entry(&self).filter(has_gone_on);
+        handover.and_then(|it| it.first_membership(&self)).unwrap_or(self)
+    }
+}
+
 /// Why no cluster of this version can be succeeded by that one, if none can.
 pub fn why_unfit(successor: &Successor, version: ClusterVersion) -> Option<String> {
     let voters = &successor.voters;
@@ -133,10 +157,32 @@ pub fn why_unfit(successor: &Successor, version: ClusterVersion) -> Option<Strin
 ///
 /// Two planned promotions share no standby, and the first wins. A standby of the second has yet to get the last entry, and has
 /// the winner as its source already. If the winner obeyed the order that this passes on, both commands would succeed.
-pub(crate) fn why_not_predecessor(ours: &Membership, predecessor: u64) -> Option<String> {
+///
+/// A standby of an earlier release names no predecessor. Its late order is still refused by the cluster that it was to make.
+pub(crate) fn why_not_predecessor(
+    ours: &Membership,
+    predecessor: Option<u64>,
+    successor: &Successor,
+) -> Option<String> {
     mutant!(HandOverForAnyPredecessor => return None);
-    let id = ours.cluster_id().filter(|it| *it != predecessor)?;
-    Some(format!("another promotion has made cluster {id:x} meanwhile"))
+    let id = ours.cluster_id()?;
+    let has_own_disk = ours.members.iter().any(|it| successor.has(it.disk));
+    let is_late =
+        predecessor.is_some_and(|it| it != id) || successor.cluster_id == id || has_own_disk;
+    is_late.then(|| format!("another promotion has made cluster {id:x} meanwhile"))
+}
+
+/// The lineage with which a node stops the members of earlier clusters that dial it. A forced successor has none until it has
+/// had a leader, since it may yet be given up.
+///
+/// A joins a forced successor, and the command is killed. The old cluster returns, and commits a last entry that names A, B and C.
+/// B and C serve, and dial A. A forced successor counts as later than a planned one, so they would halt.
+pub(crate) fn announced_lineage(cx: &Context, has_leader: bool) -> Option<Lineage> {
+    let (membership, lineage) = (cx.membership(), cx.membership().seeded?);
+    mutant!(AnnounceUnservedSuccessor => return Some(lineage));
+    let is_forced =
+        !membership.succession.predecessors.is_empty() && membership.continues().is_none();
+    (!is_forced || has_leader || cx.last().index > lineage.first_index).then_some(lineage)
 }
 
 /// Whether this node has a last entry, committed or not. A leader then proposes nothing, and confirms no read.

@@ -44,8 +44,8 @@ pub enum Change {
     },
     /// End the cluster with a [last entry](super::promotion) that names its successor.
     HandOver {
-        /// The id of the cluster that is to end.
-        predecessor: u64,
+        /// The id of the cluster that is to end. Standbys pass it on, and the first member that gets it checks it.
+        predecessor: Option<u64>,
         /// What replaces it.
         successor: Successor,
     },
@@ -156,7 +156,7 @@ impl<'a> ChangePlanner<'a> {
             Change::Move { id, peer_address } => return self.moved(id, peer_address, state, rng),
             Change::HandOver { .. } if !next.is_established() => return Err(ChangeError::Busy),
             Change::HandOver { predecessor, successor } => {
-                let why = why_not_predecessor(&next, predecessor);
+                let why = why_not_predecessor(&next, predecessor, &successor);
                 if let Some(why) = why.or_else(|| why_unfit(&successor, next.version)) {
                     return Err(ChangeError::UnfitSuccessor(why));
                 }

@@ -228,6 +228,11 @@ impl Replica {
         WatchLimit::new(&self.cx, &self.state, &self.fitness, self.may_answer(), self.is_leader())
     }
 
+    /// The lineage that this node tells those who dial it, which stops the members of earlier clusters.
+    pub fn announced_lineage(&self) -> Option<crate::Lineage> {
+        crate::cluster::promotion::announced_lineage(&self.cx, self.leader().is_some())
+    }
+
     /// The work on this node's disk that has stopped making progress, if any.
     pub fn stall(&self) -> Option<Stall> {
         self.fitness.stall()

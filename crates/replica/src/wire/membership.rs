@@ -114,7 +114,7 @@ pub enum Change {
     Remove(DiskId),
     FinishUpgrade,
     Move { id: DiskId, peer_address: String },
-    HandOver { predecessor: u64, successor: crate::Successor },
+    HandOver(crate::Successor),
 }
 
 impl Carries<crate::Change> for Change {
@@ -125,9 +125,7 @@ impl Carries<crate::Change> for Change {
             crate::Change::Remove(id) => Self::Remove(id),
             crate::Change::FinishUpgrade => Self::FinishUpgrade,
             crate::Change::Move { id, peer_address } => Self::Move { id, peer_address },
-            crate::Change::HandOver { predecessor, successor } => {
-                Self::HandOver { predecessor, successor }
-            }
+            crate::Change::HandOver { successor, .. } => Self::HandOver(successor),
         }
     }
 
@@ -138,9 +136,7 @@ impl Carries<crate::Change> for Change {
             Self::Remove(id) => crate::Change::Remove(id),
             Self::FinishUpgrade => crate::Change::FinishUpgrade,
             Self::Move { id, peer_address } => crate::Change::Move { id, peer_address },
-            Self::HandOver { predecessor, successor } => {
-                crate::Change::HandOver { predecessor, successor }
-            }
+            Self::HandOver(successor) => crate::Change::HandOver { predecessor: None, successor },
         }
     }
 }

@@ -96,7 +96,7 @@ impl Porter {
         let (mut link, hello, certificate) = self.handshaking.hold(from.ip(), greet).await?;
         let guest = Guest { hello, key: certificate.as_ref().map(|it| it.key_hash().to_vec()) };
         let standing = match self.source.offer_to(&guest) {
-            Ok(offer) => self.source.standing(offer),
+            Ok(offer) => self.source.standing(&guest, offer),
             Err(why) => {
                 link.send(Signal::Refused(why.clone())).await?;
                 return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidemark_core::standby::{Feed, Message, Signal, Standing, Step};
+use tidemark_core::standby::{Feed, Message, Signal, Standing, Step, check_addressee};
 use tidemark_core::{Allowance, Answer, Failure, Operation};
 use tidemark_kv::Refusal;
 use tidemark_log::Mode;
@@ -147,7 +147,7 @@ impl<'a> Session<'a> {
             };
             if beat.is_elapsed() || told.leader.is_some() != self.source.is_live() {
                 beat.set(sleep(STANDING_INTERVAL));
-                told = self.source.standing(offer);
+                told = self.source.standing(self.guest, offer);
                 self.send(outgoing, frame_of(Signal::Standing(told.clone())))?;
             }
             let has_room = self.unsent_bytes.load(Relaxed) < UNSENT_BYTES_MAX;
@@ -225,9 +225,10 @@ impl<'a> Session<'a> {
                 };
                 Signal::ReadIndex { id, found }.into()
             }
-            Message::Call { id, attempt } => {
+            Message::Call { id, addressee, attempt } => {
+                let connection = self.first_connection + id % CONNECTIONS;
                 let answer = match place {
-                    Some(_) => self.relay(self.first_connection + id % CONNECTIONS, attempt).await,
+                    Some(_) => self.relay(connection, addressee, attempt).await,
                     None => Err(Failure::Overloaded),
                 };
                 Message::Answer { id, answer }
@@ -236,7 +237,12 @@ impl<'a> Session<'a> {
         }
     }
 
-    async fn relay(&self, connection: u64, attempt: Option<(Operation, Allowance)>) -> Answer {
+    async fn relay(
+        &self,
+        connection: u64,
+        addressee: Option<u64>,
+        attempt: Option<(Operation, Allowance)>,
+    ) -> Answer {
         let (operation, allowance) = attempt.ok_or(Refusal::Malformed)?;
         let refused =
             |why| Failure::Unavailable(format!("this standby's source refuses it: {why}"));
@@ -244,6 +250,7 @@ impl<'a> Session<'a> {
         if !self.source.backend.status.has_replayed() {
             return Err(refused("it has not caught up yet".to_owned()));
         }
+        check_addressee(addressee, self.source.backend.status.latest_cluster())?;
         self.source.backend.relay(connection, operation, allowance).await
     }
 }

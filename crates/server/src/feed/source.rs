@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_core::standby::{Door, Hello, Message, Offer, Standing, weight};
+use tidemark_core::standby::{
+    Door, Hello, Message, NOT_CAUGHT_UP, NOT_SERVING, Offer, Standing, weight,
+};
 use tidemark_core::status::Role;
 use tidemark_log::{Entry, Index};
 use tidemark_replica::WatchLimit;
@@ -85,7 +87,7 @@ impl Source {
         let handed_over = status.handed_over_through();
         let limit = limit.ok().map(|it| it.position().index).or(handed_over);
         let (Some(limit), Some((tidemark, mode))) = (limit, status.tidemark()) else {
-            return Err("it is not serving: see its status".to_owned());
+            return Err(NOT_SERVING.to_owned());
         };
         let offer = Offer::new(
             log.terms().base(),
@@ -94,7 +96,7 @@ impl Source {
             mode,
         );
         if self.backend.users() == Users::Unknown {
-            return Err("it has not caught up yet".to_owned());
+            return Err(NOT_CAUGHT_UP.to_owned());
         }
         let door =
             Door { policy: &store.policy(), version: status.version(), has_tls: self.has_tls };
@@ -107,22 +109,18 @@ impl Source {
         has_leader && self.backend.status.has_replayed() && !*self.stopping.borrow()
     }
 
-    pub fn standing(&self, offer: Offer) -> Standing {
+    pub fn standing(&self, guest: &Guest, offer: Offer) -> Standing {
         let (status, membership) = (self.backend.status.latest(), self.backend.status.membership());
         let mut route = status.standby.map(|it| it.route).unwrap_or_default();
         route.push(status.name);
         Standing {
-            cluster_id: membership.cluster_id().unwrap_or_default(),
-            root: membership.lineage().unwrap_or_default().root,
-            predecessor: (membership.succession.predecessors.first().copied())
-                .zip(membership.seeded.map(|it| it.seed_last.index)),
-            mode: membership.cluster.map(|it| it.mode).unwrap_or_default(),
             route,
             leader: self.is_live().then(|| status.leader.unwrap_or_default()),
             is_ready: status.ready,
             is_leader: status.role == Role::Leader,
             base: offer.base(),
             through: offer.through(),
+            ..Standing::of(&membership, &guest.hello)
         }
     }
 

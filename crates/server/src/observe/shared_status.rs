@@ -181,6 +181,11 @@ impl SharedStatus {
         self.membership.lock().clone()
     }
 
+    /// The cluster's id in that.
+    pub fn latest_cluster(&self) -> Option<u64> {
+        self.membership.lock().cluster_id()
+    }
+
     /// The cluster's version in that.
     pub fn version(&self) -> ClusterVersion {
         self.membership.lock().version

@@ -54,7 +54,7 @@ pub(crate) use self::handshake::{Handshake, Purpose};
 pub(crate) use self::inbound::PeerListener;
 pub(crate) use self::outbound::Links;
 pub(crate) use self::receiver::Receiver;
-pub(crate) use self::roster::{Peer, RosterPublisher};
+pub(crate) use self::roster::{Peer, Roster, RosterPublisher};
 
 /// A connection to the peer port that has said no more than what a standby wants it for, and its origin.
 pub(crate) type StandbyCaller = (std::net::TcpStream, std::net::SocketAddr, Purpose);

@@ -13,7 +13,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidemark_kv::ChangeStandbys;
 use tidemark_kv::auth::{Policy, ReservedKey, Standbys};
 use tidemark_log::Position;
-use tidemark_replica::{ClusterConfig, DiskId, Lineage, Name, Replica, Secret, is_same_address};
+use tidemark_replica::{
+    ClusterConfig, DiskId, Lineage, Membership, Name, Replica, Secret, is_same_address,
+};
 use tokio::sync::watch;
 
 use super::occupants::ProcessId;
@@ -104,13 +106,34 @@ impl Roster {
             addresses: replica.listed_addresses(),
             known_names: replica.known_names(),
             members: members.map(|member| (member.disk, member.name.clone())).collect(),
-            seeded: replica.identity().membership.seeded,
+            seeded: replica.announced_lineage(),
             secret: membership.secret,
             former_seats: membership.former_seats.clone(),
             to_invite: if replica.is_leader() { membership.vacant_addresses() } else { Vec::new() },
             leader: replica.leader().map(|it| it.name.clone()),
             is_halted: replica.identity().halt.is_some(),
         }
+    }
+
+    /// The names that a voter will know, which begins with this `first` membership and this policy.
+    pub fn of_successor(first: &Membership, policy: &Policy) -> Self {
+        let members = first.members.iter();
+        Self {
+            addresses: members
+                .clone()
+                .map(|it| (it.name.clone(), it.peer_address.clone()))
+                .collect(),
+            known_names: first.all_names().collect(),
+            members: members.map(|it| (it.disk, it.name.clone())).collect(),
+            standbys: policy.standbys().clone(),
+            ..Self::default()
+        }
+    }
+
+    /// Like [`Self::check_name`], for a member that has yet to call.
+    pub fn check_certificate(&self, name: &Name, shown: Option<PeerCertificate>) -> io::Result<()> {
+        let peer = Peer::new(name.clone(), DiskId(0), ProcessId::default(), shown);
+        self.check_name_at(&peer, self.address_of(name))
     }
 
     /// Whether the name is a member's, or is in `--initial-cluster`.
@@ -228,7 +251,11 @@ impl Roster {
             Some(certificate) if !self.is_member(&peer.name) => {
                 let may_found = self.live_cluster.is_none()
                     && self.address_of(&peer.name).is_some_and(|it| is_same_address(it, address));
-                if !may_found && standby_keys::is_withdrawn(&self.standbys, &peer.name, certificate)
+                // The removal of a member ends its admission too, and it may be added again.
+                let was_member = self.former_seats.iter().any(|it| it.0 == peer.name);
+                if !may_found
+                    && !was_member
+                    && standby_keys::is_withdrawn(&self.standbys, &peer.name, certificate)
                 {
                     let what = "a new seat: it is that of a removed standby. Admit it again, or give it a new key";
                     return Err(refusal(&peer.name, what));

@@ -33,6 +33,11 @@ pub(crate) struct StandbyLink {
     frames: Frames,
 }
 
+/// What a source has answered to the hello, in the error of a [dial](StandbyLink::dial).
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Refused(pub String);
+
 /// A message as it is sent.
 pub(crate) fn frame_of(message: impl Into<Message>) -> Bytes {
     let mut out = BytesMut::new();
@@ -60,7 +65,9 @@ impl StandbyLink {
             let answer = answer.await.map_err(|error| handshake.tls.explain_hang_up(error))?;
             match Message::decode(answer).map_err(invalid)? {
                 Message::Signal(Signal::Standing(it)) => Ok((Self { stream, frames }, it)),
-                Message::Signal(Signal::Refused(why)) => Err(invalid(why)),
+                Message::Signal(Signal::Refused(why)) => {
+                    Err(io::Error::new(io::ErrorKind::InvalidData, Refused(why)))
+                }
                 _ => Err(invalid("it breaks the protocol")),
             }
         };
@@ -84,6 +91,11 @@ impl StandbyLink {
             Ok((Self { stream, frames }, hello, certificate))
         };
         timeout(handshake.timeout, greet).await?
+    }
+
+    /// The other end's, if peers have TLS.
+    pub fn certificate(&self) -> Option<PeerCertificate> {
+        PeerCertificate::of(&self.stream)
     }
 
     pub async fn send(&mut self, signal: Signal) -> io::Result<()> {

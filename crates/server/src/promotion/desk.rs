@@ -6,27 +6,32 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::future::try_join_all;
-use tidemark_archive::Writer;
+use tidemark_archive::Archive;
 use tidemark_core::Failure;
-use tidemark_core::archive::Claim;
-use tidemark_core::promotion::{Order, Report, Stage};
-use tidemark_replica::{Candidate, Handover, Membership, Successor};
+use tidemark_core::promotion::{Duty, Findings, Inquiry, Order, Report, Stage};
+use tidemark_kv::auth::Policy;
+use tidemark_replica::{Handover, Member, Membership};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
 
-use super::record::Record;
+use super::record::{DAMAGED, Record};
 use crate::blocking;
 use crate::config::{Address, Config};
 use crate::mailbox::Mailbox;
 use crate::observe::shared_status::SharedStatus;
 use crate::peer::standby_link::StandbyLink;
-use crate::peer::{Handshake, Purpose};
+use crate::peer::{Handshake, Purpose, Roster};
 
 /// An archive may have been lost with its region, and must not hold the successor up for longer.
-const CLAIM_TIME_MAX: Duration = Duration::from_secs(10);
+const INQUIRY_TIME_MAX: Duration = Duration::from_secs(10);
 
-/// An order for a standby's driver, which answers with its report and with what must be saved before that is passed on.
-pub(crate) type Errand = (Order, oneshot::Sender<(Result<Report, Failure>, Record)>);
+/// A question for a standby's driver.
+pub(crate) enum Errand {
+    /// What does this order need?
+    Duties(Order, oneshot::Sender<Result<Vec<Duty>, Failure>>),
+    /// Obey it. The answer has the report, and what must be saved before that is passed on.
+    Obey((Order, Findings), oneshot::Sender<(Result<Report, Failure>, Record)>),
+}
 
 /// Where a node takes orders.
 pub(crate) enum Desk {
@@ -40,7 +45,9 @@ pub(crate) struct StandbyDesk {
     data_dir: PathBuf,
     /// What is on the disk. It is locked from an order to its save, so that no older record overtakes a newer one.
     saved: Mutex<Record>,
-    archive: Option<Arc<Writer>>,
+    /// Whether the file was damaged when the node started.
+    has_forgotten: bool,
+    archive: Option<Archive>,
 }
 
 pub(crate) fn time_of_day() -> u64 {
@@ -76,26 +83,48 @@ impl StandbyDesk {
         config: &Config,
         found: Record,
         driver: Mailbox<Errand>,
-        archive: Option<Writer>,
+        archive: Option<Archive>,
     ) -> Self {
         Self {
             driver,
             data_dir: config.data_dir.clone(),
+            has_forgotten: found.is_damaged,
             saved: found.into(),
-            archive: archive.map(Arc::new),
+            archive,
         }
     }
 
-    /// Has the driver obey, and returns its report once all that it has promised is durable.
+    /// What must be done before this order is [passed on](Self::pass_on).
+    ///
+    /// A to E are promoted, and A, B and C serve. D's record of that is damaged. If it took orders, it could be forced by itself.
+    pub async fn duties(&self, order: Order) -> Result<Vec<Duty>, Failure> {
+        if self.has_forgotten {
+            return Err(Failure::Rejected(format!(
+                "{DAMAGED}, so it may have forgotten a pledge. Leave it out. Or, if no promotion of it has begun, delete that \
+                 file and restart it"
+            )));
+        }
+        let (sender, answer) = oneshot::channel();
+        self.driver.post(Errand::Duties(order, sender));
+        answer.await.map_err(|_| stopping())?
+    }
+
+    /// Has the driver obey, and returns its report once all that it has promised is durable. Also returns whether it has
+    /// promised anything new.
     ///
     /// It runs as a task of its own, since a save that outlived its lock could replace a later one.
-    pub async fn pass_on(self: &Arc<Self>, order: Order) -> Result<Report, Failure> {
+    pub async fn pass_on(
+        self: &Arc<Self>,
+        order: Order,
+        findings: Findings,
+    ) -> Result<(Report, bool), Failure> {
         let this = self.clone();
         let errand = async move {
             let (mut saved, (sender, answer)) = (this.saved.lock().await, oneshot::channel());
-            this.driver.post((order, sender));
+            this.driver.post(Errand::Obey((order, findings), sender));
             let (report, record) = answer.await.map_err(|_| stopping())?;
-            if record.candidacy != saved.candidacy {
+            let is_news = record.candidacy != saved.candidacy;
+            if is_news {
                 let (copy, data_dir) = (record.clone(), this.data_dir.clone());
                 let failed = |why: io::Error| {
                     Failure::Unavailable(format!("cannot save the file PROMOTION: {why}"))
@@ -103,45 +132,20 @@ impl StandbyDesk {
                 blocking::run(move || copy.save(&data_dir)).await.flatten().map_err(failed)?;
                 *saved = record;
             }
-            report
+            report.map(|it| (it, is_news))
         };
         tokio::spawn(errand).await.map_err(|_| stopping())?
     }
 
-    /// Claims the archive for a forced successor of the cluster with this membership. Returns a warning if that cannot be done.
-    pub async fn claim(
-        &self,
-        handover: &Handover,
-        old: &Membership,
-    ) -> Result<Option<String>, Failure> {
-        let (Some(writer), Some(claim)) =
-            (self.archive.clone(), handover.first_membership(old).as_ref().and_then(Claim::of))
-        else {
-            return Ok(None);
-        };
-        let own = claim.clone();
-        let why = match timeout(CLAIM_TIME_MAX, blocking::run(move || writer.claim(&own))).await {
-            Ok(Ok(Ok(manifest))) if manifest.is_of(claim.cluster_id) => return Ok(None),
-            Ok(Ok(Ok(manifest)))
-                if manifest
-                    .claim
-                    .as_ref()
-                    .is_some_and(|it| it.lineage.root == claim.lineage.root) =>
-            {
-                return Err(Failure::Rejected(format!(
-                    "another promotion has claimed the archive for cluster {:x}. If that is lost too, restart these \
-                     standbys without --archive",
-                    manifest.cluster_id
-                )));
-            }
-            Ok(Ok(Ok(manifest))) => format!("it belongs to cluster {:x}", manifest.cluster_id),
-            Ok(Ok(Err(why))) => why.to_string(),
-            Ok(Err(why)) => why.to_string(),
-            Err(_) => "it does not answer".to_owned(),
-        };
-        Ok(Some(format!(
-            "cannot claim the archive ({why}). The new cluster keeps trying, but no rival has been ruled out"
-        )))
+    /// An inquiry that is given up may still store its reservation, which does no harm.
+    pub async fn inquire(&self, inquiry: Inquiry) -> Result<Findings, Failure> {
+        let Some(archive) = self.archive.clone() else { return Ok(Findings::default()) };
+        let own = inquiry.clone();
+        match timeout(INQUIRY_TIME_MAX, blocking::run(move || own.make(&archive))).await {
+            Ok(Ok(outcome)) => outcome,
+            Ok(Err(why)) => inquiry.fail(&why.to_string()),
+            Err(_) => inquiry.fail("it does not answer"),
+        }
     }
 }
 
@@ -149,15 +153,18 @@ fn stopping() -> Failure {
     Failure::Unavailable("this node is starting again".to_owned())
 }
 
-/// A standby pledges itself only once it has reached every other at the address that it would have as a member.
+/// Nothing is stopped until each standby has reached every other at the address that it would have in the `first` membership, and
+/// has found its certificate fit for a member.
 ///
 /// The standbys have only ever dialled the old members, and a firewall parts them from each other. The old cluster would stop for
 /// good, and its successor would never elect a leader.
 pub(crate) async fn check_reaches(
     handshake: &Handshake,
-    successor: &Successor,
+    first: &Membership,
+    policy: &Policy,
 ) -> Result<(), Failure> {
-    let reach = async |Candidate { name, peer_address, client_address, .. }: &Candidate| {
+    let roster = Roster::of_successor(first, policy);
+    let reach = async |Member { name, peer_address, client_address, .. }: &Member| {
         let parse = |text: &str| {
             text.parse::<Address>().ok().filter(|it| !it.is_unspecified() && it.port > 0)
         };
@@ -169,13 +176,15 @@ pub(crate) async fn check_reaches(
             return Ok(());
         }
         let why = match StandbyLink::dial(handshake, &address, Purpose::Standby).await {
-            Ok((_, standing)) if standing.route.last().is_some_and(|it| **it == **name) => {
-                return Ok(());
+            Ok((link, standing)) if standing.route.last().is_some_and(|it| **it == **name) => {
+                let unfit =
+                    |why| Failure::Rejected(format!("as a member it would refuse {name}: {why}"));
+                return roster.check_certificate(name, link.certificate()).map_err(unfit);
             }
             Ok(_) => "another node answers there".to_owned(),
             Err(why) => why.to_string(),
         };
         Err(Failure::Unavailable(format!("it cannot reach {name} at {peer_address}: {why}")))
     };
-    try_join_all(successor.voters.iter().map(reach)).await.map(drop)
+    try_join_all(first.members.iter().map(reach)).await.map(drop)
 }

@@ -11,24 +11,35 @@ use tidemark_replica::DiskId;
 use crate::record_file::seal;
 use crate::seed::{PROMOTION, remove_durably};
 
+pub(super) const DAMAGED: &str = "the file PROMOTION in its data directory is damaged";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub candidacy: Candidacy,
     /// The peer addresses of the members of the cluster that it has followed.
     pub old_members: Vec<String>,
+    /// Whether this only stands in for a file that cannot be decoded.
+    #[serde(skip)]
+    pub is_damaged: bool,
 }
 
 impl Record {
-    /// That of a directory without the file. A damaged file counts as none: the disk then has an id that no promotion names.
+    /// Without the file, or with a damaged one, the disk has a new id, which no promotion names.
     pub fn read(data_dir: &Path) -> io::Result<Self> {
         let bytes = match fs::read(data_dir.join(PROMOTION)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            bytes => bytes?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            bytes => Some(bytes?),
         };
-        Ok(Self::decode(&bytes).unwrap_or_else(|| {
+        Ok(bytes.as_deref().and_then(Self::decode).unwrap_or_else(|| {
             let disk = DiskId::random(&mut fastrand::Rng::with_seed(fastrand::u64(..)));
-            Self { candidacy: Candidacy::new(disk), old_members: Vec::new() }
+            let (candidacy, is_damaged) = (Candidacy::new(disk), bytes.is_some());
+            Self { candidacy, old_members: Vec::new(), is_damaged }
         }))
+    }
+
+    /// The id of the successor that the disk has joined, if it has.
+    pub fn joined(&self) -> Option<u64> {
+        self.candidacy.begun().map(|it| it.successor.cluster_id)
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -61,8 +72,8 @@ mod tests {
 
     #[test]
     fn a_record_with_any_byte_changed_or_cut_off_is_none() {
-        let record =
-            Record { candidacy: Candidacy::new(DiskId(7)), old_members: vec!["a:1".to_owned()] };
+        let (candidacy, old_members) = (Candidacy::new(DiskId(7)), vec!["a:1".to_owned()]);
+        let record = Record { candidacy, old_members, is_damaged: false };
         let bytes = record.encode();
         assert_eq!(Record::decode(&bytes), Some(record));
         for at in 0..bytes.len() {

@@ -8,16 +8,21 @@
 //!
 //! Each change has one commit point, which is the identity. After a crash, the next start finishes it.
 
+use std::time::{Duration, Instant};
+
 use tidemark_core::LogDirectory;
-use tidemark_log::{Found, Meta, Mode, Position};
+use tidemark_log::{Found, Index, Meta, Mode, Position};
 use tidemark_replica::{Handover, Identity};
 
-use super::record::Record;
+use super::record::{DAMAGED, Record};
 use crate::config::{Address, Config, Durability, InitialMember};
 use crate::directory_lock::DirectoryLock;
 use crate::error::NodeError;
 use crate::formats::{self, Entries};
 use crate::seed::{self, LogFiles, StandbyRecord, identity_in, refused};
+
+/// A node restarts without waiting for a slow disk to close its log. A standby that takes its seat waits for so long.
+const CLOSE_WAIT_MAX: Duration = Duration::from_mins(1);
 
 /// Returns the settings with which the node starts.
 pub(crate) fn settle(config: &Config) -> Result<Config, NodeError> {
@@ -34,12 +39,23 @@ pub(crate) fn settle(config: &Config) -> Result<Config, NodeError> {
         config.log_dir().exists().then(|| LogFiles(config.for_log()).examine().ok()).flatten();
     let identity =
         found.as_ref().and_then(|it| identity_in(it).ok()?).filter(|it| it.mode().is_some());
+    let record = Record::read(dir)?;
+    let identity = identity.map(|mut it| {
+        it.membership = it.membership.in_force(Index(0), record.joined());
+        it
+    });
     if let Some((found, identity)) = found.zip(identity.as_ref())
         && let Some(last) = identity.last_entry().filter(|_| is_told_to_follow)
     {
         return become_standby(config, found, identity, last).map(|()| config.clone());
     }
-    let record = Record::read(dir)?;
+    if record.is_damaged && identity.is_some() {
+        StandbyRecord::remove(dir)?;
+        if is_told_to_follow {
+            let advice = "give it its cluster's --initial-cluster in place of --standby-of";
+            return Err(refused(&format!("this node was promoted, and {DAMAGED}: {advice}")));
+        }
+    }
     let Some(handover) = record.candidacy.begun().filter(|_| identity.is_some() || !was_standby)
     else {
         return Ok(config.clone());
@@ -50,6 +66,23 @@ pub(crate) fn settle(config: &Config) -> Result<Config, NodeError> {
     } else {
         Ok(config.clone())
     }
+}
+
+/// Gives the log of a standby that has just stopped the identity of a voter, in that voter's mode.
+pub(crate) fn take_seat(config: &Config, meta: Meta) -> Result<(), NodeError> {
+    let identity = Identity::decode(&meta.host).map_err(tidemark_replica::BootError::from)?;
+    let mode = identity.mode().expect("a voter has a cluster");
+    let (mut log, began) = (LogFiles(config.for_log()), Instant::now());
+    log.0.mode = mode;
+    let found = loop {
+        match log.examine() {
+            Err(tidemark_log::Error::Locked { .. }) if began.elapsed() < CLOSE_WAIT_MAX => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            found => break found?,
+        }
+    };
+    Ok(found.accept(meta, drop)?.close()?)
 }
 
 /// Cuts off whatever may never have committed, and gives up the identity. The successor has all that is cut off and did commit.

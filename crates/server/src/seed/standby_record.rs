@@ -44,6 +44,16 @@ impl StandbyRecord {
         File::open(data_dir)?.sync_all()
     }
 
+    /// Saves the file with this change, if that changes anything. The calls of one process take turns.
+    pub(crate) fn change(data_dir: &Path, change: impl FnOnce(&mut Self)) -> io::Result<()> {
+        static TURN: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+        let _turn = TURN.lock();
+        let before = Self::read(data_dir)?.unwrap_or_default();
+        let mut after = before;
+        change(&mut after);
+        if after == before { Ok(()) } else { after.save(data_dir) }
+    }
+
     /// Durably makes the directory no standby's, if it is one.
     pub fn remove(data_dir: &Path) -> io::Result<()> {
         super::remove_durably(data_dir, FILE_NAME)

@@ -4,15 +4,15 @@
 
 use std::collections::HashMap;
 use std::ops::ControlFlow::{self, Break, Continue};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_core::promotion::Order;
+use tidemark_core::promotion::{Findings, Order};
 use tidemark_core::standby::{Disk, Input, LinkId, Output, Signal, Standby};
 use tidemark_core::watchdog::Watchdog;
-use tidemark_log::{Index, Log, Notice, Position};
+use tidemark_log::{Index, Log, Meta, Notice, Position};
 use tidemark_replica::{Candidate, Space, Stall, WatchLimit, WatchRefusal};
 use tidemark_store::{FetchPlan, StagedCheckpoint};
 use tokio::runtime::Handle;
@@ -28,7 +28,7 @@ use crate::error::{Exit, NodeError};
 use crate::event::Event;
 use crate::observe::metrics::Metrics;
 use crate::peer::Purpose;
-use crate::peer::standby_link::{StandbyLink, frame_of};
+use crate::peer::standby_link::{Refused, StandbyLink, frame_of};
 use crate::promotion::desk::{Errand, StandbyDesk, time_of_day};
 use crate::promotion::record::Record;
 use crate::seed::StandbyRecord;
@@ -73,6 +73,8 @@ pub(super) struct Driver {
     pub news: mpsc::UnboundedSender<News>,
     pub repairs: Arc<Repairs>,
     pub desk: Arc<StandbyDesk>,
+    /// The identity that the log gets once it is closed.
+    pub seat: Arc<OnceLock<Meta>>,
     pub work: Work,
 }
 
@@ -88,6 +90,8 @@ pub(super) struct Work {
     may_finish_calls: Option<watch::Sender<bool>>,
     stop_by: Option<Instant>,
     is_stop_due: bool,
+    /// The cluster that this process has last put into the file `STANDBY`.
+    follows: Option<u64>,
 }
 
 /// Continues, or breaks with the reason why the driver ends.
@@ -203,6 +207,7 @@ impl Driver {
     }
 
     fn publish(&mut self, now: Instant) {
+        self.record_cluster();
         let (Backend { store, status: shared, .. }, disk) = (&*self.backend, self.space.latest());
         let (mut status, state, damage) = (self.core.status(), store.stats(), store.damage());
         // Some clients take a member id of zero for no answer.
@@ -270,7 +275,11 @@ impl Driver {
         self.core.handle(input);
     }
 
-    fn obey(&mut self, (order, answer): Errand) {
+    fn obey(&mut self, errand: Errand) {
+        let (order, answer) = match errand {
+            Errand::Duties(order, answer) => return drop(answer.send(self.core.duties(&order))),
+            Errand::Obey(order, answer) => (order, answer),
+        };
         let own = Candidate {
             disk: self.core.candidacy().disk(),
             name: self.backend.handshake.name.clone(),
@@ -282,14 +291,14 @@ impl Driver {
         let members =
             membership.members.iter().filter(|_| membership.member(candidacy.disk()).is_none());
         let old_members = members.map(|it| it.peer_address.clone()).collect();
-        drop(answer.send((report, Record { candidacy, old_members })));
+        drop(answer.send((report, Record { candidacy, old_members, is_damaged: false })));
     }
 
     /// Any order saves it.
     fn save_candidacy(&self) {
         let (desk, news) = (self.desk.clone(), self.news.clone());
         self.background.spawn(async move {
-            while let Err(why) = desk.pass_on(Order::Look).await {
+            while let Err(why) = desk.pass_on(Order::Look, Findings::default()).await {
                 tracing::warn!("this standby cannot take its seat yet: {why}");
                 tokio::time::sleep(FIRST_WARNING).await;
             }
@@ -396,7 +405,10 @@ impl Driver {
             Output::Read(read) => self.readers.serve(read),
             Output::Snapshot => self.applier.snapshot(),
             Output::SaveCandidacy => self.save_candidacy(),
-            Output::Restart => return Break(Ok(Exit::Restart)),
+            Output::TakeSeat(meta) => {
+                self.seat.set(meta).expect("a process takes one seat");
+                return Break(Ok(Exit::Restart));
+            }
         }
         Continue(())
     }
@@ -417,6 +429,9 @@ impl Driver {
                 connection.carry(frames, pass_on, || tell(Input::Arriving(link))).await
             };
             if let Err(error) = carried.await {
+                if let Some(Refused(why)) = error.get_ref().and_then(|it| it.downcast_ref()) {
+                    return tell(Input::Message(link, Signal::Refused(why.clone()).into()));
+                }
                 let has_hung_up = error.kind() == std::io::ErrorKind::UnexpectedEof;
                 let why = if has_hung_up { "it has hung up".to_owned() } else { error.to_string() };
                 tell(Input::LinkLost(link, why));
@@ -452,16 +467,31 @@ impl Driver {
         });
     }
 
-    /// The record is saved afterwards, since until then it may name another cluster than the state's.
+    /// The hash is saved afterwards, since until then it is not that of the state's last entry.
     fn install(&mut self, position: Position, hash: Option<u64>) {
         self.applier.install(self.work.fetched.take().expect("a state has been fetched"));
-        let (anchor, follows) =
-            (hash.map(|it| (position, it)), Some(self.core.status().cluster_id));
-        let record = StandbyRecord { anchor, follows, ..Default::default() };
+        self.change_record(position.index, move |it| it.anchor = hash.map(|it| (position, it)));
+    }
+
+    /// The cluster changes with a fetch or a promotion. A standby that then lost its state would halt for its own cluster.
+    fn record_cluster(&mut self) {
+        let follows = self.core.membership().cluster_id();
+        if follows.is_some() && std::mem::replace(&mut self.work.follows, follows) != follows {
+            self.change_record(Index(0), move |it| it.follows = follows);
+        }
+    }
+
+    /// Changes the file `STANDBY`, once the state has applied `index`.
+    fn change_record(
+        &self,
+        index: Index,
+        change: impl FnOnce(&mut StandbyRecord) + Send + 'static,
+    ) {
         let (data_dir, mut applied) = (self.config.data_dir.clone(), self.applied.subscribe());
         self.background.spawn(async move {
-            if applied.wait_for(|it| *it >= position.index.0).await.is_ok()
-                && let Ok(Err(error)) = blocking::run(move || record.save(&data_dir)).await
+            if applied.wait_for(|it| *it >= index.0).await.is_ok()
+                && let Ok(Err(error)) =
+                    blocking::run(move || StandbyRecord::change(&data_dir, change)).await
             {
                 tracing::warn!("cannot save the file STANDBY: {error}");
             }

@@ -80,7 +80,10 @@ pub(crate) fn restore_if_new(config: &Config) -> Result<(), NodeError> {
             target = archive.target(&manifest, Some(kept)).map_err(unusable)?;
         }
         let is_ahead = store.progress().position.index > target.index;
-        if is_ahead || own_cluster.is_some_and(|it| it != manifest.cluster_id) {
+        // The base may be from before a promotion.
+        let earlier = manifest.claim.iter().flat_map(|it| &it.predecessors);
+        let mut clusters = earlier.chain([&manifest.cluster_id]);
+        if is_ahead || own_cluster.is_some_and(|own| clusters.all(|it| *it != own)) {
             return Err(refused("it is not the one from which this restore began"));
         }
         tracing::info!("restoring revision {} from the archive at {location}", target.index);
@@ -110,7 +113,7 @@ pub(crate) fn restore_if_new(config: &Config) -> Result<(), NodeError> {
 /// The default, if the state is empty.
 pub(super) fn membership_of(store: &Store) -> Result<Membership, NodeError> {
     let decoded = store.membership()?.and_then(|it| Membership::decode(&it.payload).ok());
-    Ok(decoded.unwrap_or_default())
+    Ok(decoded.unwrap_or_default().in_force(store.progress().position.index, None))
 }
 
 /// The log's notices go to `inbox`.

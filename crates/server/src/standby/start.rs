@@ -1,8 +1,9 @@
 //! Connects the parts of a standby to each other, and starts their threads. It stops as a member does.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tidemark_core::watchdog::Watchdog;
+use tidemark_log::Meta;
 use tidemark_scheduler::Scheduler;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -32,6 +33,7 @@ use crate::observe::shared_status::SharedStatus;
 use crate::peer::{Handshake, Purpose, StandbyCaller};
 use crate::promotion::desk::{Desk, StandbyDesk};
 use crate::promotion::record::Record;
+use crate::promotion::role;
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
 use crate::workers::headroom::Headroom;
@@ -56,8 +58,9 @@ pub(crate) fn start(
     let (record, errands) = (Record::read(&config.data_dir)?, news.clone());
     core.resume_candidacy(record.candidacy.clone());
     let errands = Mailbox::new(move |it| drop(errands.send(News::Errand(Box::new(it)))));
-    let desk =
-        Arc::new(StandbyDesk::new(config, record, errands, Archiving::open(config, &scheduler)?));
+    let archive = Archiving::open(config, &scheduler)?.map(|it| it.archive().clone());
+    let (desk, seat) =
+        (Arc::new(StandbyDesk::new(config, record, errands, archive)), Arc::default());
     let Storage { log, applier, barrier, .. } = &storage;
     let space = SpaceMonitor::start(config, log, &store, inbox.mailbox(Event::Space))?;
     let (metrics, repairs) = (node::new_metrics(config, &storage), Arc::<Repairs>::default());
@@ -115,6 +118,7 @@ pub(crate) fn start(
         news,
         repairs,
         desk,
+        seat: Arc::clone(&seat),
         work: Work::default(),
     };
     let driver = driver_thread.handle().spawn(driver.run(events, arrivals));
@@ -137,7 +141,17 @@ pub(crate) fn start(
         archiving: Archiving::default(),
         storage,
         election_timeout: config.election_timeout,
+        after_close: take_seat_if_due(config.clone(), seat),
         _lock: lock,
+    })
+}
+
+/// If that fails, the node starts as a standby again, and tries once more.
+fn take_seat_if_due(config: Config, seat: Arc<OnceLock<Meta>>) -> Box<dyn FnOnce()> {
+    Box::new(move || {
+        if let Some(Err(why)) = seat.get().map(|it| role::take_seat(&config, it.clone())) {
+            tracing::warn!("this standby cannot take its seat yet: {why}");
+        }
     })
 }
 

@@ -246,6 +246,7 @@ impl World {
         let own = &self.machines[machine];
         let address = |it| if it == machine { own.address.clone() } else { address_of(it) };
         Config {
+            joined: None,
             name: name_of(machine),
             initial_cluster: listed.map(|it| (name_of(it), address(it))).collect(),
             host: own.host,

@@ -425,7 +425,7 @@ impl World {
                 up && !is_frozen && !self.network.is_cut(peer, process.machine, self.now());
             let found = other.process.as_ref().filter(|_| answers);
             let address = address_of(peer);
-            let lineage = found.and_then(|it| it.core.replica().identity().membership.seeded);
+            let lineage = found.and_then(|it| it.core.replica().announced_lineage());
             let found = lineage.map(|lineage| SeededNode { lineage });
             let found = found.or_else(|| other.rehearsal.clone());
             process.core.handle(Input::Dialled(&other.name, &address, found));

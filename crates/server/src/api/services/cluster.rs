@@ -11,6 +11,7 @@ use tidemark_replica::{Change, DiskId};
 use crate::api::call::requester::Requester;
 use crate::api::service::Service;
 use crate::api::services::handler::Handler;
+use crate::api::services::standbys::{change_standbys, withdraw_member};
 use crate::config::Address;
 
 pub(in crate::api) fn method(path: &str) -> Option<Handler> {
@@ -121,8 +122,18 @@ async fn member_remove(
     who: Requester,
     request: pb::MemberRemoveRequest,
 ) -> Result<pb::MemberRemoveResponse, Failure> {
-    let remove = Operation::Change(Change::Remove(DiskId(request.id)));
-    let members = describe_all(&service, &service.backend.admin(&who, remove).await?);
+    let (backend, id) = (&*service.backend, DiskId(request.id));
+    let readmission = withdraw_member(backend, &who, id).await?;
+    let removed = backend.admin(&who, Operation::Change(Change::Remove(id))).await;
+    let stays = matches!(
+        removed,
+        Err(Failure::Member(MemberError::Unhealthy | MemberError::NotEnoughStarted)
+            | Failure::Rejected(_))
+    );
+    if let Some(change) = readmission.filter(|_| stays) {
+        drop(change_standbys(backend, &who, change).await);
+    }
+    let members = describe_all(&service, &removed?);
     Ok(pb::MemberRemoveResponse { header: Some(service.header()), members })
 }
 

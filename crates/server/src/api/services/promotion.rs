@@ -1,10 +1,9 @@
-//! Tidemark's own `Promotion` service, by which `tidemark promote` gives its orders.
+//! Tidemark's own `Promotion` service, by which `tidemark promote` gives its orders. The standby's core decides what each needs.
 
 use std::sync::Arc;
 
-use tidemark_core::promotion::{Order, Report, Stage};
+use tidemark_core::promotion::{Duty, Findings, Order, Report};
 use tidemark_core::{Failure, Operation};
-use tidemark_replica::{Change, Membership};
 
 use crate::api::backend::Backend;
 use crate::api::call::audit;
@@ -42,33 +41,22 @@ async fn obey(
     who: &Requester,
     order: Order,
 ) -> Result<Report, Failure> {
-    let before = desk.pass_on(Order::Look).await?;
-    if matches!(before.stage, Stage::Voter { .. }) {
-        return desk.pass_on(order).await;
-    }
-    let mut warning = None;
-    match &order {
-        Order::Look => return Ok(before),
-        Order::Pledge(pledge) if pledge.successor.ballot > before.ballot => {
-            if !pledge.is_resumed {
-                check_reaches(&backend.handshake, &pledge.successor).await?;
+    let mut findings = Findings::default();
+    for duty in desk.duties(order.clone()).await? {
+        match duty {
+            Duty::Reach(first) => {
+                check_reaches(&backend.handshake, &first, &backend.store.policy()).await?;
             }
-            audit::note_request(who, format_args!("{order:?}"));
+            Duty::HandOver(change) => {
+                Audience::CurrentOperators.admit(backend, who).await?;
+                backend.operate(who, Operation::Change(change)).await?;
+            }
+            Duty::Inquire(inquiry) => findings = desk.inquire(*inquiry).await?,
         }
-        Order::HandOver(pledge) if before.found.is_none() => {
-            Audience::CurrentOperators.admit(backend, who).await?;
-            let (predecessor, successor) = (pledge.predecessor, pledge.successor.clone());
-            let change = Change::HandOver { predecessor, successor };
-            backend.operate(who, Operation::Change(change)).await?;
-        }
-        Order::Claim(handover) => {
-            let entry =
-                backend.store.membership().map_err(|why| Failure::Unavailable(why.to_string()))?;
-            let old = entry.and_then(|it| Membership::decode(&it.payload).ok()).unwrap_or_default();
-            warning = desk.claim(handover, &old).await?;
-        }
-        Order::Begin { .. } => audit::note_request(who, format_args!("{order:?}")),
-        _ => {}
     }
-    Ok(Report { warning, ..desk.pass_on(order).await? })
+    let (report, is_news) = desk.pass_on(order.clone(), findings).await?;
+    if is_news {
+        audit::note_request(who, format_args!("{order:?}"));
+    }
+    Ok(report)
 }

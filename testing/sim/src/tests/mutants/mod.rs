@@ -50,7 +50,7 @@ fn is_caught(mutant: Mutant) -> bool {
         let seeds = match mutant.area() {
             Area::Archive => return super::archive::random_runs_notice(mutant),
             Area::Leases => return super::leases::random_runs_notice(mutant),
-            Area::Promotions => return super::promotion::rivals::runs_notice(mutant),
+            Area::Promotions => return super::promotion::regions::runs_notice(mutant),
             Area::Locks => return super::locks::random_runs_notice(mutant),
             Area::Rights => return rights::model_notices(mutant),
             Area::Standby => return super::standby::random_runs_notice(mutant),

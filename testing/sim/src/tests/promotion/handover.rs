@@ -63,6 +63,7 @@ impl World {
     }
 
     fn ask_to_end(&mut self, predecessor: u64, machine: usize, successor: Successor) {
+        let predecessor = Some(predecessor);
         self.call(machine, Operation::Change(Change::HandOver { predecessor, successor }));
     }
 
@@ -237,7 +238,10 @@ pub fn the_winner_refuses_the_late_order_of_a_loser() {
         world.await_successor(NEW[0])?;
         for machine in NEW {
             world.offer_calls_for_a_while(&NEW)?;
-            world.ask_to_end(old, machine, loser.clone());
+            // A follower's feed checks the predecessor, and forwards only the successor.
+            let is_leader = world.node(machine).is_leader();
+            let successor = if is_leader { &loser } else { &handover.successor };
+            world.ask_to_end(old, machine, successor.clone());
         }
         world.run_for(A_WHILE)?;
         require!(world.last_entry().is_none(), Liveness, "the loser has replaced the winner");
@@ -314,5 +318,27 @@ pub fn a_forced_successor_names_its_loss_and_stops_the_region_that_returns() {
         world.offer_calls_for_a_while(&OLD)?;
         world.restart(&OLD, Stop::Kill, &[])?;
         world.offer_calls_for_a_while(&OLD)
+    });
+}
+
+/// The others may yet join a planned successor that has its address too, and would halt when they dialled it.
+#[test]
+pub fn a_forced_successor_stops_nobody_until_it_has_had_a_leader() {
+    holds_but_for(Mutant::AnnounceUnservedSuccessor, Promise::Liveness, |world| {
+        world.write(0, 3)?;
+        world.run_for(A_WHILE)?;
+        let last = world.history.last_committed();
+        switch_off(world, &OLD)?;
+        let handover = Handover { successor: world.successor_on(&NEW), last, is_forced: true };
+        let stops_others = |world: &World| world.node(NEW[0]).announced_lineage().is_some();
+        world.take_seats(&handover, &NEW[..1])?;
+        world.run_for(A_WHILE)?;
+        require!(!stops_others(world), Liveness, "one voter of three stops other clusters");
+        world.take_seats(&handover, &NEW[1..])?;
+        world.await_successor(NEW[0])?;
+        world.write(NEW[0], 3)?;
+        world.restart(&NEW, Stop::Kill, &[])?;
+        require!(stops_others(world), OneHistory, "a successor that has served stops nobody");
+        Ok(())
     });
 }

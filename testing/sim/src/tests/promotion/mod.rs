@@ -1,11 +1,11 @@
-//! Promotions. `handover` runs real replicas through one, and `rivals` runs the real commands against each other.
+//! Promotions. `handover` runs real replicas through one, and `regions` runs the real commands on real standbys.
 
 pub mod handover;
-pub mod rivals;
+pub mod regions;
 
 use tidemark_mutant::Mutant;
 
-/// The scenario that catches this mutant of `Area::Promotions`. The runs of `rivals` catch the others.
+/// The scenario that catches this mutant of `Area::Promotions`. The runs of `regions` catch the others.
 pub fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
         Mutant::ServeUntilLastEntryCommits => {
@@ -18,6 +18,9 @@ pub fn scenario_test(mutant: Mutant) -> Option<fn()> {
             handover::a_forced_successor_names_its_loss_and_stops_the_region_that_returns
         }
         Mutant::HandOverForAnyPredecessor => handover::the_winner_refuses_the_late_order_of_a_loser,
+        Mutant::AnnounceUnservedSuccessor => {
+            handover::a_forced_successor_stops_nobody_until_it_has_had_a_leader
+        }
         _ => return None,
     })
 }

@@ -136,11 +136,14 @@ impl Host {
     }
 
     pub fn apply(&mut self) {
-        let before = self.state.applied().index;
+        let (before, membership) = (self.state.applied().index, self.state.membership());
         while self.state.applied().index < self.apply_through
             && let Some(entry) = self.log.get(self.state.applied().index + 1)
         {
             self.state.apply(std::slice::from_ref(entry)).unwrap();
+        }
+        if self.state.membership() != membership {
+            self.tell(Input::Membership(membership_of(&self.state).into()));
         }
         if self.state.applied().index > before {
             self.tell(Input::Applied(self.state.applied().index, self.state.policy().clone()));

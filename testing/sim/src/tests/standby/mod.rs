@@ -4,7 +4,7 @@
 //! that the cluster has lost. Once the faults end, all must catch up, and share one feed from a follower.
 
 mod cluster;
-mod host;
+pub(super) mod host;
 mod world;
 
 use tidemark_log::Mode;

@@ -273,7 +273,7 @@ impl World {
                 }
                 (id, Operation::Kv(get("0".into(), false).into()), Some(self.now))
             }
-            Message::Call { id, attempt: Some((operation, _)) } => (id, operation, None),
+            Message::Call { id, attempt: Some((operation, _)), .. } => (id, operation, None),
             other => return Err(format!("a standby has sent {other:?}")),
         };
         let caller = Caller::Standby { link, id, asked_at };
@@ -417,7 +417,7 @@ impl World {
                 host.install();
             }
             Output::Discard => self.reach("a state that is discarded"),
-            Output::Snapshot | Output::SaveCandidacy | Output::Restart => {
+            Output::Snapshot | Output::SaveCandidacy | Output::TakeSeat(_) => {
                 unreachable!("nobody is promoted")
             }
             Output::Read(read) => {

@@ -1,5 +1,9 @@
 //! `tidemark promote` on real processes: a move, the loss of a region, interruptions, rivals and mistakes.
 
+mod archive;
+mod moved;
+mod rights;
+
 use etcd_client::{PutOptions, WatchOptions};
 use tidemark_core::promotion::{Order, Promotion, Report};
 use tidemark_core::status::{Role, Status};
@@ -279,7 +283,7 @@ async fn the_archive_decides_between_two_regions_and_halts_an_old_cluster_that_n
     let flags = format!("--archive {archive}");
     let mut cluster = Cluster::start(1, &flags).await;
     let mut regions: [Node; 2] = standbys(&cluster, &flags).await;
-    sell(&cluster.nodes[0], "slot", "ada").await;
+    archive::sell_and_archive(&cluster.nodes[0], "slot").await;
     lose(&mut cluster, &regions).await;
     let (one, other) = tokio::join!(
         promote(&regions[..1], "--accept-loss"),

@@ -1,0 +1,34 @@
+"""A planned promotion during an upgrade from the last release. LAST_BINARY is a build of 5ba7ec97."""
+import os
+
+from rig import Node, Rig, control, endpoints, insist, now, require, restart, sell, serving, start, still_shows, stop
+
+from cases import case
+
+from .record_promotions import follow
+
+
+def mixed_move(rig: Rig, is_new: str) -> str:
+    """A planned promotion runs while the members (m), the standbys (s) and the command (c) have different releases. Disarmed, all have this
+    one. It must finish."""
+    old, new = control(os.environ.get("LAST_BINARY"), "LAST_BINARY is not set"), rig.binary
+    members, standbys, command = (new if it in is_new or not rig.armed else old for it in "msc")
+    rig.binary = old if rig.armed else new  # the upgrade is not finished
+    nodes = rig.cluster(3)
+    others = follow([Node(rig, f"s{i}") for i in range(3)], nodes)
+    for n in nodes + others:
+        n.binary = members if n in nodes else standbys
+    sold = sell(serving(restart(nodes))[0])
+    serving(start(others))
+    rig.binary, began = command, now()
+    status, words = rig.tool("promote", "--endpoints", endpoints(others), "--timeout", 20, keep=600)
+    took = now() - began
+    still_shows(others if status == 0 else nodes + others, sold)
+    insist((others if status == 0 else nodes)[0].etcd.put, "after", "x")
+    stop(nodes + others)
+    require(status == 0, f"after {took:.0f} s: {words}")
+    return words
+
+
+for newer in ("m", "s", "c", "sc", "mc", "ms"):
+    case(f"move-between-releases-{newer}", is_new=newer)(mixed_move)
