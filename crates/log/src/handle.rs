@@ -91,6 +91,7 @@ impl Handle {
 
     /// From now on, the log stops with [`LeaseLapsed`](crate::Error::LeaseLapsed) if it finds that it has stood still for
     /// longer than `length`: its process was paused, or operations waited and none became durable. A full disk does not count.
+    /// An idle log reads one block each second, to see that its disk answers.
     /// It then reports nothing more, and the next open counts the pause as part of its stop.
     ///
     /// `length` must be well above a second, and a shorter lease stays. To carry a lease over a restart, see [`Found::keep_lease`](crate::Found::keep_lease).

@@ -10,6 +10,9 @@ use std::time::Duration;
 use crate::mutex::Mutex;
 use crate::{Error, Result, Ticket};
 
+/// A log that has been idle for this long does not know whether its disk still answers.
+const PROBE_AFTER: Duration = Duration::from_millis(500);
+
 #[derive(Debug)]
 pub(crate) struct Lease {
     /// The uptime at which the process and its disk were last known to run.
@@ -37,6 +40,11 @@ impl Lease {
             (Some(held), None) | (_, Some((held, _))) if held <= length => {}
             _ => self.shorter = Some((length, now)),
         }
+    }
+
+    /// Whether it is held, and nothing has renewed it lately.
+    pub fn wants_probe(&self, now: Duration) -> bool {
+        self.length.is_some() && now.saturating_sub(self.ran_at) >= PROBE_AFTER
     }
 
     pub fn check(&self, now: Duration) -> Result<()> {
@@ -68,6 +76,10 @@ pub(crate) struct DiskWait {
 }
 
 impl DiskWait {
+    pub fn is_waiting(&self) -> bool {
+        self.since.is_some()
+    }
+
     pub fn note_submitted(&mut self, ticket: Ticket, now: impl FnOnce() -> Duration) {
         self.submitted = self.submitted.max(ticket);
         if self.submitted > self.durable {

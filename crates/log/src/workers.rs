@@ -257,7 +257,10 @@ impl Shared {
         let mut heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
         while !self.is_closing()? {
             if heartbeat_at <= Instant::now() {
-                self.engine.note_running()?;
+                if self.engine.probe_disk() {
+                    self.engine.note_running()?;
+                }
+                self.engine.check_lease()?;
                 heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
             }
             let mark_at = self.mark_at.lock().filter(|_| !self.writer_marks());

@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_disk::Fault;
 use tidemark_log::{Config, Disk, Entry, Error, FaultDisk, Index, Meta, RealDisk, Term};
 use tidemark_log_groups::Groups;
 
 use crate::start::tests::machine;
-use crate::{MemberLog, Place, Start};
+use crate::{Found, LEASE, MemberLog, Place, Start};
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {
@@ -20,17 +21,17 @@ const KINDS: [Kind; 2] = [Kind::Own, Kind::Shared];
 const LAST: u64 = 200;
 
 fn open(kind: Kind, disk: Arc<dyn Disk>, start: Start) -> MemberLog {
-    open_in(kind, disk, Config::new("/log", "/run"), start, || {})
+    accept(examine(kind, disk, Config::new("/log", "/run"), start, || {}))
 }
 
 /// `meanwhile` runs between the first look at the directory and the first change of it.
-fn open_in(
+fn examine(
     kind: Kind,
     disk: Arc<dyn Disk>,
     mut config: Config,
     start: Start,
     meanwhile: impl FnOnce(),
-) -> MemberLog {
+) -> Found {
     (config.segment_size, config.prepare_bytes_per_second) = (64 << 10, 0);
     let found = match kind {
         Kind::Own => start.examine(disk, config).inspect(|_| meanwhile()),
@@ -42,7 +43,11 @@ fn open_in(
             start.examine_at(Place::Shared(Arc::new(found.open().unwrap()), 7))
         }
     };
-    MemberLog::accept(found.unwrap(), Meta::default(), || {}).unwrap()
+    found.unwrap()
+}
+
+fn accept(found: Found) -> MemberLog {
+    MemberLog::accept(found, Meta::default(), || {}).unwrap()
 }
 
 fn entry(index: u64) -> Entry {
@@ -110,6 +115,47 @@ fn read_gives_the_whole_range_or_an_error_whichever_read_of_the_disk_fails() {
     }
 }
 
+#[test]
+fn hung_or_failed_fsync_ends_the_lease_and_counts_as_part_of_the_stop() {
+    for (kind, hangs) in KINDS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
+        let disk = machine();
+        let mut log = open(kind, Arc::new(disk.clone()), Start::New);
+        log.handle().hold_lease(LEASE);
+        disk.hang_syncs_in(hangs.then_some(Path::new("/log")));
+        disk.set_failing(Fault::Sync, !hangs);
+        let ticket = log.append(vec![entry(1)]).unwrap();
+        let stopped_for = LEASE + Duration::from_secs(1);
+        for second in 0..=stopped_for.as_secs() {
+            disk.set_uptime(Duration::from_secs(second));
+            log.handle().hold_lease(LEASE);
+        }
+        let lease = log.handle().check_lease();
+        disk.hang_syncs_in(None);
+        assert!(lease.is_err() && log.handle().durable(ticket).wait().is_err(), "{kind:?}");
+        drop(log);
+
+        disk.set_failing(Fault::Sync, false);
+        let found =
+            examine(kind, Arc::new(disk), Config::new("/log", "/run"), Start::Restart, || {});
+        assert_eq!(found.stopped_for, Some(stopped_for), "{kind:?}");
+    }
+}
+
+#[test]
+fn entries_that_stay_are_written_about_twice_at_most() {
+    for kind in KINDS {
+        let (mut log, mut ticket) = (open(kind, Arc::new(machine()), Start::New), None);
+        for index in 1..=20 * LAST {
+            ticket = Some(log.append(vec![entry(index)]).unwrap());
+            log.truncate_prefix(Index(index.saturating_sub(LAST))).unwrap();
+        }
+        log.handle().durable(ticket.unwrap()).wait().unwrap();
+        let (written, appended) =
+            (log.stats().sync_bytes.sum, 20 * LAST * entry(1).payload.len() as u64);
+        assert!((appended..=2 * appended).contains(&written), "{kind:?}: {written} bytes");
+    }
+}
+
 /// A rename stands for the mount.
 #[test]
 #[cfg(target_os = "linux")]
@@ -118,7 +164,7 @@ fn log_that_is_mounted_after_an_empty_directory_was_examined_stays_as_it_is() {
         let (home, run) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
         let [dir, volume, covered] = ["log", "volume", "covered"].map(|it| home.path().join(it));
         let (disk, config) = (Arc::new(RealDisk), Config::new(&dir, run.path()));
-        let mut log = open_in(kind, disk.clone(), config.clone(), Start::New, || {});
+        let mut log = accept(examine(kind, disk.clone(), config.clone(), Start::New, || {}));
         log.append(vec![entry(1)]).unwrap();
         drop(log);
         std::fs::rename(&dir, &volume).unwrap();
@@ -127,10 +173,10 @@ fn log_that_is_mounted_after_an_empty_directory_was_examined_stays_as_it_is() {
             std::fs::rename(&dir, &covered).unwrap();
             std::fs::rename(&volume, &dir).unwrap();
         };
-        let mut log = open_in(kind, disk.clone(), config.clone(), Start::New, mount);
+        let mut log = accept(examine(kind, disk.clone(), config.clone(), Start::New, mount));
         log.append((1..=LAST).map(entry).collect()).unwrap();
         drop(log);
-        let log = open_in(kind, disk, config, Start::Restart, || {});
+        let log = accept(examine(kind, disk, config, Start::Restart, || {}));
         assert!(read_all(&log).unwrap() == [entry(1)], "{kind:?}");
     }
 }

@@ -152,6 +152,9 @@ impl Handle {
 
     #[track_caller]
     fn sync_with(&self, sync: impl FnOnce(&mut Content)) -> io::Result<()> {
+        while self.looking()?.hanging_dir.as_ref().is_some_and(|dir| self.path.starts_with(dir)) {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
         let state = &mut *self.looking()?;
         state.begin_change()?;
         if let Err(error) = state.inject(Fault::Sync) {

@@ -62,6 +62,7 @@ struct State {
     forgetting: bool,
     forks: Option<Vec<FaultDisk>>,
     sync_filter: Option<SyncFilter>,
+    hanging_dir: Option<std::path::PathBuf>,
 }
 
 impl FaultDisk {
@@ -85,6 +86,7 @@ impl FaultDisk {
             forgetting: false,
             forks: None,
             sync_filter: None,
+            hanging_dir: None,
         })
     }
 
@@ -130,6 +132,11 @@ impl FaultDisk {
     /// a replicated write takes several disks at their worst at once, which chance seldom gives.
     pub fn set_forgetting(&self, forgetting: bool) {
         self.0.lock().forgetting = forgetting;
+    }
+
+    /// Makes each sync of a file under `dir` wait, until this is called again.
+    pub fn hang_syncs_in(&self, dir: Option<&Path>) {
+        self.0.lock().hanging_dir = dir.map(Into::into);
     }
 
     /// Makes the boot id unreadable from now on, as it is where `/proc/sys` is hidden.

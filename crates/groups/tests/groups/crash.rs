@@ -147,11 +147,6 @@ impl History {
     fn check(&mut self, disk: &FaultDisk, allowed: &[Model], mut harm: Harm, depth: u8) {
         self.counts.crashes += 1;
         disk.filter_syncs(|_, _| true);
-        if (harm, depth) == (Harm::Stream, 0) {
-            // The disk has dropped flushes. If the copy of the ack mark were torn too, nothing would be left to show that.
-            let copy = Path::new(STREAM).join("mark");
-            disk.open(&copy, tidemark_disk::OpenMode::Write).unwrap().sync().unwrap();
-        }
         stop(disk, &mut self.rng);
         // With one fsync, damage to the last write can pass for a tear.
         if harm == Harm::None && self.config.log.wait_for_ack_mark && !allowed[0].is_empty() {

@@ -21,7 +21,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tidemark_disk::Disk;
+use tidemark_disk::{AlignedBuf, BLOCK, Disk, OpenMode};
 
 pub(crate) use allocator::{NextStep, SegmentAllocator, is_oversized, shorten};
 pub(crate) use syncer::Syncer;
@@ -33,7 +33,10 @@ use crate::mark_copy::MarkCopy;
 use crate::mutex::Mutex;
 use crate::op::Ballot;
 use crate::runtime::RuntimeFile;
-use crate::{Config, Error, Notice, Op, Reader, Result, Stats, Ticket, Turn};
+use crate::{Config, Error, Notice, Op, Reader, Result, Stats, Ticket, Turn, layout};
+
+/// The error of a disk that has failed. It has this number on every Unix.
+const EIO: i32 = 5;
 
 pub(crate) type Listener = Box<dyn FnMut(Notice) + Send>;
 
@@ -134,6 +137,21 @@ impl Engine {
     pub fn note_running(&self) -> Result<()> {
         let mut runtime = self.runtime.lock();
         runtime.set_ran_at(self.renew_lease()?)
+    }
+
+    /// Whether the disk answers. An idle log with a lease reads a block to find out, and so waits here while that hangs.
+    pub fn probe_disk(&self) -> bool {
+        let is_due = self.lease.lock().wants_probe(self.disk.uptime());
+        if !is_due || self.disk_wait.lock().is_waiting() {
+            return true;
+        }
+        let read = |name| {
+            let file = self.disk.open(&self.config.dir.join(name), OpenMode::ReadDirect)?;
+            file.read_at(0, &mut AlignedBuf::zeroed(BLOCK))
+        };
+        // A few bad sectors are no failed disk, and nor is a lack of descriptors.
+        let has_failed = |name| read(name).is_err_and(|it| it.raw_os_error() == Some(EIO));
+        !layout::META.into_iter().chain(layout::LIST).all(has_failed)
     }
 
     /// Returns the uptime until which this process and its disk are known to have run.

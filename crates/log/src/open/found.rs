@@ -277,7 +277,7 @@ impl Found {
     /// `on_notice` is called on the log's threads, one call at a time. It may submit and read, but
     /// the log waits while it runs.
     pub fn accept(self, meta: Meta, on_notice: impl FnMut(Notice) + Send + 'static) -> Result<Log> {
-        let (engine, writer, lock) = self.plan.repair(meta, Box::new(drop))?;
+        let (engine, writer, lock) = self.plan.repair(meta, Box::new(drop), false)?;
         Log::start(engine, writer, lock, on_notice)
     }
 
@@ -345,12 +345,19 @@ impl Found {
         self.accept(meta, drop)
     }
 
+    /// Makes `meta` durable and repairs the log, as [`accept`](Self::accept) does, and leaves it closed.
+    ///
+    /// A relaxed log that was opened and closed instead would be in doubt if the power failed in between.
+    pub fn amend(self, meta: Meta) -> Result<()> {
+        self.plan.repair(meta, Box::new(drop), true).map(drop)
+    }
+
     /// As [`accept`](Self::accept), for a log that starts no threads.
     #[cfg(feature = "test-util")]
     pub fn accept_stepped(self, meta: Meta) -> Result<crate::SteppedLog> {
         let (sender, notices) = std::sync::mpsc::channel();
         let listener = Box::new(move |notice| drop(sender.send(notice)));
-        let (engine, writer, lock) = self.plan.repair(meta, listener)?;
+        let (engine, writer, lock) = self.plan.repair(meta, listener, false)?;
         Ok(crate::SteppedLog::new(engine, writer, lock, notices))
     }
 }

@@ -37,7 +37,13 @@ use crate::runtime::{RuntimeCopy, RuntimeFile, supersede_copies};
 use crate::{Config, Meta, Result, layout};
 
 impl RepairPlan {
-    pub fn repair(self, meta: Meta, listener: Listener) -> Result<(Engine, Writer, Box<dyn Lock>)> {
+    /// `stays_closed` says that nothing will be appended.
+    pub fn repair(
+        self,
+        meta: Meta,
+        listener: Listener,
+        stays_closed: bool,
+    ) -> Result<(Engine, Writer, Box<dyn Lock>)> {
         let Self {
             disk,
             config,
@@ -98,7 +104,7 @@ impl RepairPlan {
         list.mark = list.terms.last();
         list.mode = config.mode;
         list.waits_for_ack_mark = config.wait_for_ack_mark;
-        list.closed = false;
+        list.closed = stays_closed;
         let (log_id, boot_id, meta_saves) = (record.log_id, disk.boot_id(), meta_files.saves);
         lease.renew(disk.uptime())?;
         let copy = RuntimeCopy {

@@ -328,3 +328,26 @@ fn a_power_cut_alone_never_causes_doubt() {
         }
     }
 }
+
+/// The disk drops the flushes of the segment, and the power fails while the copy of the ack mark is written.
+#[test]
+fn a_torn_copy_of_the_ack_mark_still_covers_all_that_was_reported() {
+    let rig = Rig::new();
+    let mut log = rig.open();
+    crate::rig::fill(&mut log, 1..=10);
+    rig.disk.filter_syncs(|_, path| path.extension().is_none_or(|it| it != "seg"));
+    crate::rig::fill(&mut log, 11..=20);
+    let before = rig.seam().read(&rig.path("mark")).unwrap();
+    crate::rig::fill(&mut log, 21..=30);
+    let after = rig.seam().read(&rig.path("mark")).unwrap();
+    let written = before.iter().zip(&after).position(|(old, new)| old != new).unwrap();
+    rig.disk.flip_bit(&rig.path("mark"), written as u64).unwrap();
+    rig.disk.set_forgetting(true);
+    rig.disk.power_loss();
+
+    let found = rig.examine().unwrap();
+    assert_eq!(found.terms.last().index.0, 10);
+    assert!(
+        matches!(found.verdict, Verdict::PossiblyLost { synced_mark, .. } if synced_mark.index.0 == 20)
+    );
+}

@@ -180,3 +180,42 @@ fn a_busy_or_idle_log_keeps_its_lease_and_one_whose_disk_hangs_does_not() {
     assert_eq!([(); 3].map(|()| pass_a_minute(&log)), [true, true, false]);
     assert!(!log.run_until_idle().iter().any(|it| matches!(it, Notice::Durable { .. })));
 }
+
+#[test]
+fn no_power_cut_while_its_record_is_amended_puts_a_closed_relaxed_log_in_doubt() {
+    let mut rig = Rig::new();
+    rig.config.mode = Mode::Relaxed;
+    let mut log = rig.open();
+    fill(&mut log, 1..=20);
+    log.close().unwrap();
+    rig.disk.power_loss();
+
+    rig.disk.record_forks(true);
+    rig.examine().unwrap().amend(crate::rig::vote(9)).unwrap();
+    let points = rig.disk.take_forks();
+    assert!(points.len() > 4);
+    for disk in points.into_iter().chain([rig.disk.fork()]) {
+        disk.power_loss();
+        let found = Rig { disk, config: rig.config.clone() }.examine().unwrap();
+        assert_eq!((found.verdict, found.terms.last().index.0), (Verdict::Clean, 20));
+    }
+    rig.disk.power_loss();
+    assert_eq!(rig.examine().unwrap().meta, crate::rig::vote(9));
+}
+
+#[test]
+fn an_idle_log_does_not_renew_its_lease_on_a_disk_that_fails_its_reads() {
+    let rig = Rig::new();
+    let log = rig.examine().unwrap().open(Meta::default()).unwrap();
+    log.hold_lease(MINUTE);
+    rig.disk.set_failing(tidemark_disk::Fault::Read, true);
+    let reads = rig.disk.reads();
+    rig.disk.set_uptime(MINUTE);
+    // Each probe reads four files, so the second has followed a whole heartbeat.
+    let has_probed_twice = (0..600).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        rig.disk.reads() >= reads + 8
+    });
+    rig.disk.set_uptime(MINUTE + Duration::from_secs(1));
+    assert!(has_probed_twice && log.check_lease().is_err());
+}

@@ -99,7 +99,7 @@ impl Recovery {
         };
         let (disk, meta) =
             tidemark_replica::adopt(&found, identity).map_err(|why| refused(&why.to_string()))?;
-        found.overruling_vote().open(meta)?.close()?;
+        found.overruling_vote().amend(meta)?;
         Ok(disk)
     }
 
@@ -112,7 +112,7 @@ impl Recovery {
         };
         let meta =
             tidemark_replica::resume(&found, identity).map_err(|why| refused(&why.to_string()))?;
-        Ok(found.open(meta)?.close()?)
+        Ok(found.amend(meta)?)
     }
 
     /// Reads the whole state and the log that follows it, and changes nothing. `on_bytes` is called
