@@ -138,7 +138,7 @@ pub trait Disk: Debug + Send + Sync {
         path.ancestors().find_map(crate::platform::is_in_memory).unwrap_or(false)
     }
 
-    /// The time since the machine started, including any for which it was suspended.
+    /// The time since the machine started, including any for which it was suspended. It must not wait for the disk.
     fn uptime(&self) -> Duration {
         let now = rustix::time::clock_gettime(crate::platform::UPTIME_CLOCK);
         now.try_into().expect("an uptime is not negative")

@@ -131,7 +131,7 @@ impl Disk for FaultDisk {
     }
 
     fn uptime(&self) -> Duration {
-        self.0.lock().uptime
+        *self.1.lock()
     }
 }
 

@@ -39,7 +39,11 @@ type SyncFilter = Arc<dyn Fn(&'static Location<'static>, &Path) -> bool + Send +
 /// It tells a [process crash](Self::crash) from a [power loss](Self::power_loss). Writes and
 /// syncs cost in proportion to the bytes that they touch, and pages of zeroes take no memory.
 #[derive(Clone)]
-pub struct FaultDisk(Arc<Mutex<State>>);
+pub struct FaultDisk(
+    Arc<Mutex<State>>,
+    /// A copy of the uptime, since a clock must answer while a [filter](Self::filter_syncs) holds up a sync.
+    Arc<Mutex<Duration>>,
+);
 
 #[derive(Clone)]
 struct State {
@@ -91,7 +95,8 @@ impl FaultDisk {
     }
 
     fn of(state: State) -> Self {
-        Self(Arc::new(Mutex::new(state)))
+        let uptime = Arc::new(Mutex::new(state.uptime));
+        Self(Arc::new(Mutex::new(state)), uptime)
     }
 
     /// Kills the process: its handles and locks die, and the page cache stays. It also ends a
@@ -146,7 +151,9 @@ impl FaultDisk {
 
     /// Sets the machine's [uptime](crate::Disk::uptime), which nothing else changes.
     pub fn set_uptime(&self, uptime: Duration) {
-        self.0.lock().uptime = uptime;
+        let mut state = self.0.lock();
+        state.uptime = uptime;
+        *self.1.lock() = uptime;
     }
 
     /// Creates a directory that stands for `/run`: a crash keeps its files, a power loss does not.
