@@ -41,7 +41,10 @@ fn await_size(log: &Groups, bytes_max: u64) {
 
 #[test]
 fn log_with_large_meta_records_comes_to_rest_after_carrying() {
-    let log = open_with(&machine(1), config(1024 * KIB)).unwrap();
+    let mut config = config(1024 * KIB);
+    // So its runs stay out of pages, and can be carried one by one.
+    config.replay_bytes = 16 << 20;
+    let log = open_with(&machine(1), config).unwrap();
     let quiet = log.examine_group(1).unwrap().open(meta(1000 * KIB)).unwrap();
     for _ in 0..48 {
         log.durable(append(&quiet, 1, 256 << 10)).wait().unwrap();
@@ -50,11 +53,12 @@ fn log_with_large_meta_records_comes_to_rest_after_carrying() {
     while log.stats().carried_bytes == 0 {
         churn(&log, &busy, 16);
     }
-    let before = log.stats().stream.sync_bytes.sum;
     (0..3).for_each(|_| log.tidy().unwrap());
-    let stats = log.stats();
+    let (stats, appended) = (log.stats(), (48 * 256 + busy.last().index.0 * 64) * KIB);
     assert!(stats.carried_bytes <= stats.live_bytes, "{} bytes", stats.carried_bytes);
-    assert!(stats.stream.sync_bytes.sum - before <= 2 * stats.live_bytes);
+    // Rounds add an eighth to all that is written.
+    let (written, allowed) = (stats.stream.sync_bytes.sum, appended + 2 * stats.live_bytes);
+    assert!(written <= allowed + allowed / 8, "{written} bytes for {appended}");
     assert_eq!(all_entries(&quiet).len(), 48);
 }
 

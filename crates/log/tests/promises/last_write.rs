@@ -332,13 +332,19 @@ fn a_power_cut_alone_never_causes_doubt() {
 /// The disk drops the flushes of the segment, and the power fails while the copy of the ack mark is written.
 #[test]
 fn a_torn_copy_of_the_ack_mark_still_covers_all_that_was_reported() {
-    let rig = Rig::new();
+    let mut rig = Rig::new();
+    rig.config.segment_size = 1 << 20;
     let mut log = rig.open();
-    crate::rig::fill(&mut log, 1..=10);
+    fill(&mut log, 1..=10);
     rig.disk.filter_syncs(|_, path| path.extension().is_none_or(|it| it != "seg"));
-    crate::rig::fill(&mut log, 11..=20);
+    // It leaves out the background work, which would save the mark in the list too.
+    let mut append = |indexes| {
+        log.submit(Op::Append(entries(indexes))).unwrap();
+        _ = [Step::Write, Step::Sync, Step::Mark].map(|step| log.step(step));
+    };
+    append(11..=20);
     let before = rig.seam().read(&rig.path("mark")).unwrap();
-    crate::rig::fill(&mut log, 21..=30);
+    append(21..=30);
     let after = rig.seam().read(&rig.path("mark")).unwrap();
     let written = before.iter().zip(&after).position(|(old, new)| old != new).unwrap();
     rig.disk.flip_bit(&rig.path("mark"), written as u64).unwrap();
