@@ -92,6 +92,16 @@ The operator vouches once, for the latest copy of a disk, and that request can a
 | Staging | Two disks are copied to other addresses | A disk keeps its id there | 3.0 million |
 | Rollback | One disk reboots on a snapshot | The operator's word holds for a later process | 380,000 |
 
+## Twins
+
+Two copies of one disk run at once, and any voter may hear either. Raft is one step. A superseded copy is never told, and either may restart. The operator may vouch for the copy while the original hangs or is cut off.
+
+| Voters | Starts of each copy | Wrong rules that it catches | States |
+|---|---|---|---|
+| 3 | 5 | Restarts acquit a disk, after a few or after many. A hung log renews the lease, or silence does. A lapse keeps the start | 549,000 |
+| 4 | 2 | | 72,000 |
+| 5 | 1 | A leader ignores the starts that others report, or those that began with less than it has seen | 134,000 |
+
 ## Restores
 
 This model has no damage, and strict mode and fixed members only. But an election takes several steps, and two entries can have one position.

@@ -79,7 +79,13 @@ enum WireFailure {
 impl PeerMessage {
     /// Appends this message's bytes to `out`.
     pub fn encode(&self, out: &mut BytesMut) {
-        postcard::to_io(&self.header(), out.writer()).expect("writing to memory cannot fail");
+        self.encode_in(u32::MAX, out);
+    }
+
+    /// Likewise, with only what that version of the peer protocol has.
+    pub fn encode_in(&self, protocol: u32, out: &mut BytesMut) {
+        let header = self.header(protocol);
+        postcard::to_io(&header, out.writer()).expect("writing to memory cannot fail");
         match self {
             Self::Replica(message) => message.for_each_entry(|term, kind, payload| {
                 out.put_u64_le(term.0);
@@ -106,9 +112,9 @@ impl PeerMessage {
         }
     }
 
-    fn header(&self) -> Header {
+    fn header(&self, protocol: u32) -> Header {
         match *self {
-            Self::Replica(ref message) => Header::Replica(message.header()),
+            Self::Replica(ref message) => Header::Replica(message.header_in(protocol)),
             Self::Forward { id, to, term, ref operation, allowance } => match operation {
                 Operation::Kv(_) => Header::Request { id, to, term, allowance },
                 Operation::Records(_) => {

@@ -95,7 +95,7 @@ mod tests {
         earlier.0.remove("cluster");
         assert_eq!(
             earlier.check_compatible().unwrap_err(),
-            "it has version 9 of the peer protocol format, and this build has version 10: \
+            "it has version 9 of the peer protocol format, and this build has versions 10 to 11: \
              run the same release of Tidemark on every member"
         );
     }

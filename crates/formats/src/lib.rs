@@ -18,7 +18,7 @@ pub use self::cluster_version::ClusterVersion;
 // Each has the oldest version that is read, and the one that is written at each cluster version.
 
 /// The messages between members, including those of a state transfer.
-pub const PEER: Format = Format::new("peer protocol", 10, [10, 10, 10, 10]);
+pub const PEER: Format = Format::new("peer protocol", 10, [10, 10, 10, 11]);
 /// The kinds of log entry, and the encoding of each kind's payload.
 pub const ENTRY: Format = Format::new("entry", 2, [5, 5, 6, 6]);
 /// The record that a node keeps beside its term and vote.

@@ -15,6 +15,8 @@
 //! Whatever the row, a disk that neither its runtime directory nor the operator [vouches for](vouching) is
 //! [unconfirmed](crate::safety::quorum). So is one whose machine has [lost time](crate::saved::lost_time).
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidemark_kv::Opening;
 use tidemark_log::{Copied, Found, Index, Meta, Mode, Position, Term, Verdict};
@@ -22,7 +24,7 @@ use tidemark_mutant::mutant;
 
 use crate::address::is_same_address;
 use crate::safety::rollback;
-use crate::safety::vouching::{self, has_lease};
+use crate::safety::vouching::{self, RUNTIME_LEASE, has_lease};
 use crate::saved::lost_time::Vouch;
 use crate::{Config, DiskId, Doubt, Halt, Identity, Membership, Name, Rejoin};
 
@@ -69,12 +71,24 @@ pub struct Start {
     /// Whether the operator has vouched for the disk, which may take effect only later.
     pub(crate) is_adopted: bool,
     pub(crate) has_new_id: bool,
+    /// How much of its lease the disk has used up while it was stopped.
+    pub(crate) stopped_for: Duration,
 }
 
 impl Start {
     /// Readies the log to be accepted with [`Self::meta`]. Only a disk that takes a new id may drop its vote.
     pub fn prepare(&self, found: Found) -> Found {
         if self.has_new_id { found.overruling_vote() } else { found }
+    }
+
+    /// Has the log stop if it stands still for longer than the disk's lease, even before the replica exists. The next
+    /// start then counts as a reboot, although the replica had no chance to save that.
+    pub fn hold_lease(&self, found: &mut Found) {
+        if self.identity.doubt.is_confirmed() && has_lease(found) {
+            found.keep_lease(RUNTIME_LEASE);
+        } else {
+            found.begin_lease(RUNTIME_LEASE);
+        }
     }
 
     /// What must be durable before the log is repaired.
@@ -165,6 +179,9 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         );
     }
     let counts_at_once = is_adopted && vouching::age_needed(&identity, config.host).is_zero();
+    if !identity.doubt.is_confirmed() {
+        identity.out_of_touch_since = None;
+    }
     if identity.doubt.is_confirmed() || counts_at_once {
         identity.confirm(config.host);
     }
@@ -190,6 +207,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         complaint,
         is_adopted,
         has_new_id,
+        stopped_for: if counts_at_once { Duration::ZERO } else { vouching::time_stopped(found) },
     })))
 }
 

@@ -41,6 +41,15 @@ pub enum NodeError {
 }
 
 impl NodeError {
+    /// Whether the log has stopped only because the process or its disk has stood still for longer than its lease.
+    pub(crate) fn is_lapse(&self) -> bool {
+        use tidemark_log::Error::{LeaseLapsed, Stopped};
+        match self {
+            Self::Log(Stopped(cause)) => matches!(**cause, LeaseLapsed { .. }),
+            other => matches!(other, Self::Log(LeaseLapsed { .. })),
+        }
+    }
+
     /// Whether the cause is a lack of disk space or of file descriptors, either of which may pass.
     pub(crate) fn is_shortage(&self) -> bool {
         match self {

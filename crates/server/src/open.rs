@@ -176,7 +176,7 @@ impl Storage for DataDirectory<'_> {
         Ok(Store::open(&dir, config, Arc::new(|_| true))?.skip_to(position, membership)?)
     }
 
-    fn accept(&mut self, found: Found, start: &Start) -> Result<Log, NodeError> {
+    fn accept(&mut self, mut found: Found, start: &Start) -> Result<Log, NodeError> {
         crate::seed::clock::check_at_start(&start.identity, std::time::SystemTime::now())?;
         // As a copy of its old cluster, it could pass on entries that never committed, or lack rows.
         if start.identity.seed.is_none() && self.store()?.first_lost()?.is_some() {
@@ -194,6 +194,7 @@ impl Storage for DataDirectory<'_> {
             );
         }
         let inbox = self.inbox.clone();
+        start.hold_lease(&mut found);
         let log = part_from_original(start.prepare(found), start).accept(
             start.meta(),
             move |notice| {

@@ -45,6 +45,10 @@ pub fn run(
         Ok(Some(node)) => node.run_until(stop_signals.recv(), hangup, background),
         not_started => not_started.map(|_| Exit::Stopped),
     };
+    if let Some(lapse) = outcome.as_ref().err().filter(|it| it.is_lapse()) {
+        tracing::warn!("{lapse}; starting again, as after a reboot");
+        return Ok(Exit::Restart);
+    }
     let Some(name) = stop_signals.replaced_dir else { return outcome };
     if let Err(error) = outcome {
         tracing::error!("{error}");

@@ -1,4 +1,4 @@
-//! Small models of Tidemark's safety rules: of damaged [`disks`], of their [`copies`], of what [`machines`] record, of
+//! Small models of Tidemark's safety rules: of damaged [`disks`], of their [`copies`] and running [`twins`], of what [`machines`] record, of
 //! [`meetings`], of [`promotions`], of [`recovery`], of [`restores`], of [`skips`] in a log, of [`upgrades`], and of relaxed [`witnesses`].
 //!
 //! The simulator runs the real code on random histories. A model does the opposite: it states the
@@ -24,6 +24,7 @@ pub mod recovery;
 pub mod restores;
 mod search;
 pub mod skips;
+pub mod twins;
 pub mod upgrades;
 pub mod witnesses;
 

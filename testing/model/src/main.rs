@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use tidemark_model::{
-    Search, copies, disks, machines, meetings, promotions, recovery, restores, skips, upgrades,
-    witnesses,
+    Search, copies, disks, machines, meetings, promotions, recovery, restores, skips, twins,
+    upgrades, witnesses,
 };
 
 fn main() -> ExitCode {
@@ -22,6 +22,9 @@ fn main() -> ExitCode {
     }
     for scenario in copies::Scenario::ALL {
         run.expect_safe(&format!("copies: {scenario:?}"), || copies::search(scenario, None));
+    }
+    for scenario in twins::Scenario::ALL {
+        run.expect_safe(&format!("twins: {scenario:?}"), || twins::search(scenario, None));
     }
     run.expect_safe("machines", || machines::search(None));
     run.expect_safe("meetings", || meetings::search(None));

@@ -7,9 +7,11 @@ use std::time::Duration;
 use fastrand::Rng;
 use tidemark_core::CpuShares;
 use tidemark_log::Index;
-use tidemark_replica::{ClusterVersion, Host, MachineRecord, Name, SeededNode, Space};
+use tidemark_replica::{
+    ClusterVersion, Host, MachineRecord, Name, RUNTIME_LEASE, SeededNode, Space,
+};
 
-use crate::agenda::Time;
+use crate::agenda::{SECOND, Time, as_duration};
 use crate::host::process::Process;
 
 pub const AMPLE_CPU: CpuShares = CpuShares { running: 100, waiting: 10, rounds_per_second: 4000 };
@@ -72,6 +74,12 @@ pub struct Machine {
     pub was_restored: bool,
     /// The operator has vouched for it in this boot, so a member that it has yet to meet may make it count as rebooted.
     pub was_vouched_for: bool,
+    /// Two processes of one member have run at once. The age of one can then look like time that this machine has lost.
+    pub may_meet_twins: bool,
+    /// When it last ran with a working log, and within reach of a majority.
+    in_touch_at: Time,
+    /// When an absence from that last came near the length of a lease.
+    long_absent_at: Option<Time>,
     /// While the machine is down, a rehearsal answers at its address.
     pub rehearsal: Option<SeededNode>,
 }
@@ -102,6 +110,9 @@ impl Machine {
             is_from_image: false,
             was_restored: false,
             was_vouched_for: false,
+            may_meet_twins: false,
+            in_touch_at: 0,
+            long_absent_at: None,
             rehearsal: None,
         }
     }
@@ -110,6 +121,24 @@ impl Machine {
     pub fn read_clock(&mut self, now: Time) -> Time {
         self.lost_time += self.suspended_at.take().map_or(0, |since| now - since);
         now + self.gained_time - self.lost_time
+    }
+
+    pub fn note_touch(&mut self, now: Time, is_in_touch: bool) {
+        if self.is_long_absent(now) {
+            self.long_absent_at = Some(now);
+        }
+        if is_in_touch {
+            self.in_touch_at = now;
+        }
+    }
+
+    /// Whether its lease may rightly lapse now. A node takes a moment to notice that it is in touch again.
+    pub fn may_lose_lease(&self, now: Time) -> bool {
+        self.is_long_absent(now) || self.long_absent_at.is_some_and(|at| now < at + 2 * SECOND)
+    }
+
+    fn is_long_absent(&self, now: Time) -> bool {
+        as_duration(now + self.gained_time - self.in_touch_at + 2 * SECOND) > RUNTIME_LEASE
     }
 
     /// False for a spare that the operator has not started yet.

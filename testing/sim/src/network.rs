@@ -11,7 +11,7 @@ use tidemark_replica::MessageKind::{AppendResponse, Confirm, Confirmed, Shared};
 
 use crate::agenda::{TICK, Time};
 use crate::latency::LatencyProfile;
-use crate::machine::MachineSet;
+use crate::machine::{MachineSet, number_of};
 use crate::violation::{Checked, crash};
 
 /// A message on its way from one machine to another.
@@ -68,7 +68,17 @@ pub struct Uplink {
     pub bytes_per_tick: Option<u64>,
 }
 
+/// Two machines that run copies of one disk, under one name.
+#[derive(Clone, Copy)]
+pub struct Twins {
+    pub original: usize,
+    pub copy: usize,
+    /// The machines for which that name leads to the copy.
+    pub reach_copy: MachineSet,
+}
+
 pub struct Network {
+    pub twins: Option<Twins>,
     /// When the last message on each bulk connection arrives, if those keep their order.
     bulk_arrivals: Option<std::collections::BTreeMap<(usize, usize), Time>>,
     /// For each machine, its uplink and when that will have sent all that is queued.
@@ -87,6 +97,7 @@ pub struct Network {
 impl Network {
     pub fn new(machines: usize) -> Self {
         Self {
+            twins: None,
             bulk_arrivals: None,
             uplinks: vec![Default::default(); machines],
             cut_until: vec![vec![0; machines]; machines],
@@ -96,6 +107,13 @@ impl Network {
             latest_received: vec![0; machines],
             encoded: DefaultHasher::new(),
         }
+    }
+
+    /// The machine that `from` reaches under that name.
+    pub fn resolve(&self, from: usize, name: &str) -> usize {
+        let named = number_of(name);
+        let twins = self.twins.filter(|it| it.original == named && it.reach_copy.has(from));
+        twins.map_or(named, |it| it.copy)
     }
 
     /// Loses the messages in one direction. This replaces any earlier cut of the same links.
@@ -248,6 +266,13 @@ impl Network {
     pub fn fingerprint(&self) -> u64 {
         self.encoded.finish()
     }
+}
+
+/// What arrives over a connection with peer protocol 10.
+pub fn in_old_protocol(message: &PeerMessage) -> Checked<PeerMessage> {
+    let mut bytes = BytesMut::new();
+    message.encode_in(10, &mut bytes);
+    PeerMessage::decode(bytes.freeze()).map_err(crash)
 }
 
 /// What the receiver makes of a message whose end it does not understand.

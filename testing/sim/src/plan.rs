@@ -92,6 +92,8 @@ pub struct Plan {
     /// The deliberate bug that is active, if any.
     pub mutant: Option<Mutant>,
     pub mode: Mode,
+    /// Whether the nodes speak peer protocol 10, as they do beside the last release. That tells of no starts.
+    pub has_old_protocol: bool,
     /// The initial members. They are the first machines.
     pub initial_members: usize,
     /// Machines that stay off until an operator adds them.
@@ -170,6 +172,7 @@ impl Plan {
             window: 8,
             segment_size: 4 << 10,
             marks_commits: true,
+            has_old_protocol: false,
             keeps_landmarks: true,
             retain_bytes: 1 << 30,
             recent_bytes_max: 1 << 20,
@@ -198,6 +201,7 @@ impl Plan {
                 .get(seed as usize % 4)
                 .copied()
                 .filter(|_| seed >= FIRST_COMPACTING_SEED),
+            has_old_protocol: seed % 7 == 6,
             log_outweighs_state: Feature::HeavyLog.is_in(seed),
             has_users: Feature::Users.is_in(seed),
             has_upgrades: Feature::Upgrades.is_in(seed),

@@ -24,7 +24,7 @@ use crate::holders::Holders;
 use crate::host::process::Work;
 use crate::latency::LatencyProfile;
 use crate::machine::Machine;
-use crate::network::{Network, Packet, with_unknown_field};
+use crate::network::{Network, Packet, in_old_protocol, with_unknown_field};
 use crate::operator::{FIRST_SEEDED_TOKEN, Operator, RACING_TOKENS};
 use crate::plan::{Compactor, Plan};
 use crate::tenants::{self, Tenants};
@@ -244,6 +244,9 @@ impl World {
         {
             self.calls.note_unreadable(from, operation);
             message = with_unknown_field(&message)?;
+        }
+        if self.plan.has_old_protocol && matches!(message, PeerMessage::Replica(_)) {
+            message = in_old_protocol(&message)?;
         }
         let packet = Packet { from, to, sent_at: self.now(), message };
         let deliver = |delay, packet| self.agenda.after(delay, Event::Packet(packet));

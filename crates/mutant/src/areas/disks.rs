@@ -69,6 +69,28 @@ macro_rules! disks {
             VouchLastsUntilLeader,
             /// A rebooted node is confirmed by voters that would forget its start in a crash.
             ConfirmByUnsavedWitness,
+            /// A node counts a start that another member has told it is superseded.
+            IgnoreReportedStarts,
+            /// It neither saves nor passes on what it was told of a start.
+            ForgetReportedStarts,
+            /// A vote or an acknowledgement counts although it has overtaken its sender's news of a start.
+            CountBeforeStatus,
+            /// A leader gives its commit index to a follower that has yet to hear its news of a start.
+            ReadBeforeStatus,
+            /// What a process has said before it was known to be superseded still counts.
+            KeepSupersededReplies,
+            /// A disk drops its old starts although no majority has saved a later one.
+            RestartsAcquit,
+            /// A disk that has had to drop such a start stays confirmed.
+            ManyRestartsAcquit,
+            /// A disk stays confirmed for as long as its process runs.
+            LeaseLastsWhileRunning,
+            /// It stays confirmed while its log hangs.
+            HungLogRenewsLease,
+            /// It stays confirmed while it hears no majority.
+            SilenceRenewsLease,
+            /// Each restart gives a node that hears no majority another five minutes.
+            RestartRenewsLease,
             /// An empty disk comes back under the id of the one that it replaces.
             ReuseDiskId,
         } }

@@ -64,6 +64,12 @@ impl Count {
         }
     }
 
+    /// That follower's acknowledgements no longer count.
+    pub fn forget(&mut self, follower: DiskId) {
+        self.acks.remove(&follower);
+        self.arrived.remove(&follower);
+    }
+
     /// Shares an acknowledgement that has just left for the leader, if that can lead to a commit.
     pub fn share(&mut self, cx: &mut Context, entry: Position, doubt: Doubt) {
         self.follow_term(cx);

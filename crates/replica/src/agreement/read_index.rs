@@ -72,6 +72,11 @@ impl ReadIndex {
         self.has_news = true;
     }
 
+    /// That voter's answers confirm no further round.
+    pub fn forget(&mut self, voter: DiskId) {
+        self.survey.forget(voter);
+    }
+
     /// Hurries the reads of a follower that has just been given the commit index for them.
     ///
     /// It is sent any committed entries that were being saved up for a larger batch, which would

@@ -119,6 +119,10 @@ impl Survey {
         }
     }
 
+    pub fn forget(&mut self, voter: DiskId) {
+        self.answered.remove(&voter);
+    }
+
     fn last_answered(&self, voter: DiskId) -> Option<Round> {
         self.answered.get(&voter).map(|answer| answer.round)
     }
@@ -256,6 +260,14 @@ impl FollowerChecks {
             && (series.first..=self.last).contains(&answer.round)
         {
             series.survey.note_answer(from, answer);
+        }
+    }
+
+    /// That voter's answers no longer count. If it is the leader, the open checks are obsolete.
+    pub fn forget(&mut self, voter: DiskId) {
+        self.current.take_if(|series| series.leader == voter);
+        if let Some(series) = &mut self.current {
+            series.survey.forget(voter);
         }
     }
 

@@ -22,6 +22,7 @@ pub(crate) fn adopt(cx: &mut Context, membership: Membership) {
     tracing::info!(index = membership.position.index.0, "members: {}", members.join(" "));
 
     cx.identity.witnessed.retain(|disk, _| membership.member(*disk).is_some());
+    cx.identity.reported.retain(|disk, _| membership.member(*disk).is_some());
     cx.identity.clocks.keep_only(&membership);
     cx.identity.meetings.keep_only(&membership);
     cx.note_losses(&membership.losses);

@@ -10,11 +10,13 @@ use crate::ids::DiskId;
 use crate::node::action::Action;
 use crate::node::consensus::Consensus;
 use crate::node::durability::Durability;
+use crate::node::heard_starts::HeardStarts;
 use crate::node::log_view::LogView;
 use crate::node::peers::Peers;
 use crate::node::saved_starts::SavedStarts;
 use crate::protocol::message::{Body, Content, Message, position};
 use crate::protocol::shared_entries::SharedEntries;
+use crate::protocol::starts::StartsMark;
 use crate::protocol::status::PeerStatus;
 use crate::saved::hashes::Sample;
 use crate::saved::identity::Identity;
@@ -42,7 +44,8 @@ pub(crate) struct Context {
     pub membership_since: u64,
     /// Whether that membership is known to be on the disk.
     pub is_membership_saved: bool,
-    /// The machine's monotonic clock, in milliseconds. It serves only to notice [lost time](crate::saved::lost_time).
+    /// The machine's monotonic clock, in milliseconds. It serves only to notice [lost time](crate::saved::lost_time),
+    /// and to end a [lease](crate::safety::lease).
     pub clock: u64,
     /// Microseconds since 1970, as of the last tick. Only a recovery uses it.
     pub time_of_day: u64,
@@ -57,6 +60,7 @@ pub(crate) struct Context {
     pub lacks_version: bool,
     requested_save: Option<Urgency>,
     pub saved_starts: SavedStarts,
+    pub heard_starts: HeardStarts,
     pub saved_meetings: SavedMeetings,
 }
 
@@ -77,6 +81,7 @@ impl Context {
             lacks_version: false,
             requested_save: None,
             saved_starts,
+            heard_starts: HeardStarts::default(),
             saved_meetings: SavedMeetings::new(&identity.meetings),
             now: 0,
             membership_since: 0,
@@ -90,6 +95,11 @@ impl Context {
 
     pub fn disk(&self) -> DiskId {
         self.identity.disk
+    }
+
+    /// The random number that identifies this start.
+    pub fn process(&self) -> u64 {
+        self.identity.starts.last().map_or(0, |start| start.process)
     }
 
     pub fn mode(&self) -> Mode {
@@ -254,7 +264,8 @@ impl Context {
         let (from, opens) = (self.disk(), self.identity.opens);
         let cluster_id = self.membership().cluster_id().expect("only a cluster has members");
         let clock = self.reading();
-        let body = Body::Addressed { cluster_id, from, opens, to, content, clock, sample };
+        let mark = Some(StartsMark { process: self.process(), count: self.heard_starts.count });
+        let body = Body::Addressed { cluster_id, from, opens, to, content, clock, sample, mark };
         let message = Message(Box::new(body), shared);
         self.actions.push(Action::Send(member.name.clone(), message));
     }

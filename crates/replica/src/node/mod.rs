@@ -6,6 +6,7 @@
 //! | `consensus` | The only user of raft-rs's fields |
 //! | `context` | The parts that the components share |
 //! | `durability` | How far the log has got, and so what may be acknowledged |
+//! | `heard_starts` | Which process of each member has answered, and which starts it knows of |
 //! | `links` | Which connections have failed, and whether the leader is dead |
 //! | `log_view` | The log as raft-rs sees it |
 //! | `peers` | What each peer has last said |
@@ -15,6 +16,7 @@ pub(crate) mod action;
 pub(crate) mod consensus;
 pub(crate) mod context;
 pub(crate) mod durability;
+pub(crate) mod heard_starts;
 pub(crate) mod links;
 pub(crate) mod log_view;
 pub(crate) mod peers;

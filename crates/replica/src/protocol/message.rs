@@ -6,6 +6,7 @@ use raft::eraftpb::MessageType;
 use tidemark_log::{Index, Position, Term};
 
 use crate::protocol::shared_entries::SharedEntries;
+use crate::protocol::starts::StartsMark;
 use crate::protocol::status::PeerStatus;
 use crate::saved::lost_time::Reading;
 use crate::{DiskId, Doubt, Sample};
@@ -41,6 +42,8 @@ pub(crate) enum Body {
         clock: Reading,
         /// What shows whether the two logs have [forked](crate::safety::fork).
         sample: Sample,
+        /// A program before peer protocol 11 neither sends nor is sent one.
+        mark: Option<StartsMark>,
     },
 }
 
@@ -69,6 +72,16 @@ impl Content {
     pub fn as_append(&self) -> Option<&RaftMessage> {
         let Self::Raft(message, _) = self else { return None };
         (message.msg_type == MessageType::MsgAppend).then_some(message)
+    }
+
+    /// Whether its addressee counts it towards a quorum, or is asked for a vote.
+    pub fn builds_quorum(&self) -> bool {
+        use MessageType::{MsgAppendResponse, MsgRequestVote};
+        match self {
+            Self::Raft(it, _) if matches!(it.msg_type, MsgAppendResponse | MsgRequestVote) => true,
+            Self::Confirmed { .. } | Self::Shared { .. } => true,
+            _ => self.is_vote(),
+        }
     }
 
     /// Whether it answers a candidate.

@@ -4,10 +4,12 @@
 //! |---|---|
 //! | `health` | Whether a node's state answers, and whether its disk has room |
 //! | `message` | Every message |
+//! | `starts` | What they say of the starts of each other's disks |
 //! | `status` | What each node tells every other, whoever leads |
 
 pub(crate) mod entry;
 pub(crate) mod health;
 pub(crate) mod message;
 pub(crate) mod shared_entries;
+pub(crate) mod starts;
 pub(crate) mod status;

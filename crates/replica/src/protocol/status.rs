@@ -7,6 +7,7 @@ use tidemark_log::{Index, Mode, Position, Term};
 
 use crate::ids::{DiskId, Name};
 use crate::protocol::health::Health;
+use crate::protocol::starts::KnownStarts;
 use crate::saved::hashes::Sample;
 use crate::saved::history::{History, Openings, RecordNews};
 use crate::saved::loss::Losses;
@@ -60,6 +61,8 @@ pub(crate) struct PeerStatus {
     pub witnessed: Option<DurableProgress>,
     /// That disk's commit at their last saved [meeting](crate::saved::meetings), or zero.
     pub met_at: Index,
+    /// A program before peer protocol 11 neither sends nor is sent these.
+    pub known_starts: Option<KnownStarts>,
 
     /// The latest cluster version that the sender's build has.
     pub newest_version: ClusterVersion,
@@ -144,6 +147,7 @@ impl PeerStatus {
             echo: None,
             witnessed: None,
             met_at: Index(0),
+            known_starts: Some(KnownStarts::default()),
             newest_version: ClusterVersion::NEWEST,
             mode,
             peer_address: String::new(),

@@ -16,7 +16,7 @@ use crate::node::durability::ENTRY_OVERHEAD_BYTES;
 use crate::protocol::message::{Body, Content, RaftMessage, position};
 use crate::protocol::status::PeerStatus;
 use crate::safety::fork::{self, Verdict};
-use crate::safety::{fence, trust, version};
+use crate::safety::{fence, supersession, trust, version};
 use crate::saved::doubt::Doubt;
 use crate::saved::hashes::Sample;
 use crate::{DiskId, Halt, Lineage, Message, Name, Rejoin, SeededNode};
@@ -30,7 +30,7 @@ impl Replica {
         self.links.note_heard(from);
         match message.into_body() {
             Body::Status(status) => self.handle_status(from, status),
-            Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
+            Body::Addressed { cluster_id, from, opens, to, content, clock, sample, mark } => {
                 let is_for_us = (Some(cluster_id), to)
                     == (self.cx.membership().cluster_id(), self.cx.disk())
                     && !self.distrusts_clock((from, opens), clock, None);
@@ -41,6 +41,7 @@ impl Replica {
                     && self.takes_part()
                     && self.note_opens(from, opens)
                     && self.cx.is_in_touch_with(from)
+                    && supersession::counts(&self.cx, (from, opens), mark, &content)
                 {
                     self.cx.peers.note_heard(from, self.cx.clock);
                     self.handle_addressed(from, content, sample);

@@ -45,6 +45,7 @@ use crate::node::context::{Context, Urgency};
 use crate::node::links::Links;
 use crate::safety::audit::Audit;
 use crate::safety::fence::Fence;
+use crate::safety::lease::Lease;
 use crate::safety::rollback::RollbackDetector;
 use crate::safety::{fork, trust, version};
 use crate::saved::doubt::CatchUpTarget;
@@ -92,6 +93,7 @@ pub struct Replica {
     exchange: StatusExchange,
     outsiders: trust::Outsiders,
     rollback: RollbackDetector,
+    lease: Lease,
     roll_call: RollCall,
     fence: Fence,
     links: Links,
@@ -109,7 +111,7 @@ pub struct Replica {
 impl Replica {
     /// Starts on a log that was accepted with `start.meta()`, and has these terms.
     pub fn new(config: Config, start: Start, terms: Terms) -> Self {
-        let Start { identity, term, vote, state, complaint, is_adopted, .. } = start;
+        let Start { identity, term, vote, state, complaint, is_adopted, stopped_for, .. } = start;
         let mut rng = Rng::with_seed(config.seed);
         let mut cx = Context::new(config, identity, term, vote, terms);
         adoption::resume(&mut cx);
@@ -137,6 +139,7 @@ impl Replica {
             exchange: StatusExchange::default(),
             outsiders: trust::Outsiders::default(),
             rollback,
+            lease: Lease::new(stopped_for),
             roll_call: RollCall::default(),
             fence: Fence::default(),
             links: Links::default(),
@@ -195,6 +198,7 @@ impl Replica {
         self.note_use_of_vouch();
         version::forget_failed_raise(&mut self.cx);
         self.log_writer.tick(&mut self.cx);
+        self.lease.tick(&mut self.cx);
         self.fitness.tick(&self.cx);
         if self.takes_part() {
             if !self.is_sitting_out() {
@@ -232,6 +236,11 @@ impl Replica {
     pub fn set_clock(&mut self, now: Duration) {
         self.cx.clock = now.as_millis() as u64;
         self.cx.peers.note_clock(self.cx.clock);
+        if self.lease.has_lapsed(&self.cx) {
+            let why = "for five minutes this node has stood still, synced nothing or heard no majority, so \
+                       another copy of its disk may have been vouched for";
+            self.rejoin(Rejoin::Unconfirmed, why);
+        }
     }
 
     /// Takes the time of day, in microseconds since 1970.
@@ -259,11 +268,7 @@ impl Replica {
     /// Moves everything that the host must now do to the end of `actions`.
     pub fn poll(&mut self, actions: &mut Vec<Action>) {
         self.reconcile();
-        if adoption::may_send_status(&self.cx) && self.exchange.take_broadcast_request() {
-            for name in self.addresses().keys() {
-                self.send_status(name, None);
-            }
-        }
+        self.broadcast_if_due();
         if let Some(leadership) = &mut self.leadership {
             leadership.poll(&mut self.cx, &self.state);
         }

@@ -13,6 +13,7 @@ use crate::cluster::seats::ChangePlanner;
 use crate::cluster::{adoption, promotion};
 use crate::node::context::Context;
 use crate::protocol::status::InitRequest;
+use crate::safety::supersession;
 use crate::saved::hashes::Sample;
 use crate::{
     Change, ChangeError, CommitStatus, DiskId, Member, Membership, Name, ReadBounds, Round,
@@ -118,7 +119,9 @@ impl Replica {
         electorate: Electorate,
     ) -> Option<ReadBounds> {
         self.reconcile();
-        let position = self.latest_commit().filter(|_| electorate.is_current(&self.cx))?;
+        let is_current =
+            electorate.is_current(&self.cx) && supersession::knows_our_starts(&self.cx, follower);
+        let position = self.latest_commit().filter(|_| is_current)?;
         self.leadership.as_mut()?.read_index_mut().hurry(&mut self.cx, follower);
         let committed = Sample { position, hash: self.hash_at(position.index) };
         Some(ReadBounds { committed, last: self.cx.last().index })

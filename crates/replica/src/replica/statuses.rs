@@ -10,7 +10,7 @@ use crate::protocol::message::Body;
 use crate::protocol::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::safety::fork::{self};
 use crate::safety::sole_voter;
-use crate::safety::{history_exchange, rollback, trust};
+use crate::safety::{history_exchange, rollback, supersession, trust};
 use crate::saved::doubt::CatchUpTarget;
 use crate::saved::hashes::Sample;
 use crate::saved::lost_time::{Drift, Finding, Reading};
@@ -26,7 +26,17 @@ impl Replica {
             let _ = self.try_init(request, Some(self.cx.now));
         });
         self.verify();
+        // A sole voter gets no answers.
+        rollback::note_if_witnessed(&mut self.cx);
         self.exchange.request_broadcast();
+    }
+
+    pub(super) fn broadcast_if_due(&mut self) {
+        if adoption::may_send_status(&self.cx) && self.exchange.take_broadcast_request() {
+            for name in self.addresses().keys() {
+                self.send_status(name, None);
+            }
+        }
     }
 
     /// Lets a starting node take part, once it has read its last entry, listened, dialled every member
@@ -57,7 +67,8 @@ impl Replica {
         let status = PeerStatus {
             stamp: Stamp { disk: cx.disk(), process: rollback.process(), tick: cx.now },
             echo,
-            witnessed: echo.and_then(|echo| rollback::testimony(cx, echo.disk)),
+            witnessed: echo.and_then(|echo| supersession::testimony_for(cx, echo)),
+            known_starts: Some(supersession::known_starts(cx, echo.map(|it| it.disk))),
             met_at: echo.map_or(Index(0), |echo| cx.saved_meetings.with(echo.disk)),
             newest_version: cx.config.newest_version,
             mode: cx.mode(),
@@ -134,6 +145,7 @@ impl Replica {
         let is_heard =
             is_member || (echoed.is_some() && trust::may_be_claimed_by(&self.cx, from, &status));
         let has_listened = trust::has_listened(&self.cx);
+        let known = supersession::counts_of(&self.cx, status.stamp.disk);
         if echoed.is_some() {
             self.cx.peers.note_shown_membership(from, status.membership.position);
         }
@@ -165,7 +177,12 @@ impl Replica {
             }
             self.exchange.handle_outsider(&mut self.cx, from, status, echoed);
         }
-        if replies_at_once {
+        let (own, theirs) = supersession::counts_of(&self.cx, sender.0);
+        if own != known.0 {
+            // No message of ours counts until this has arrived, so it goes ahead of them.
+            self.exchange.request_broadcast();
+            self.broadcast_if_due();
+        } else if replies_at_once || theirs != known.1 {
             self.send_status(from, None);
         }
     }
@@ -175,8 +192,10 @@ impl Replica {
         let echoed = is_answer.then_some(status.echoed_clock);
         let lost_millis =
             self.compare_clocks((status.stamp.disk, status.progress.opens), status.clock, echoed);
-        let testimony = status.witnessed.filter(|_| is_answer);
-        if let Some(witnessed) = testimony.filter(|it| self.rollback.is_old_copy(&self.cx, *it)) {
+        let testimony = (status.witnessed.into_iter())
+            .chain(supersession::said_of_us(&self.cx, status))
+            .find(|it| is_answer && self.rollback.is_old_copy(&self.cx, *it));
+        if let Some(witnessed) = testimony {
             if lost_millis.is_some() || witnessed.process == self.rollback.process() {
                 self.give_up_own_proposals();
             }
@@ -272,6 +291,24 @@ impl Replica {
         }
     }
 
+    /// What a superseded process has said so far completes no quorum from now on.
+    ///
+    /// The first C votes for A. B then tells A of a second C, and votes for A too.
+    fn forget_replies(&mut self, disk: DiskId) {
+        mutant!(KeepSupersededReplies => return);
+        mutant!(IgnoreNewProcess => return);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.read_index_mut().forget(disk);
+            leadership.rewind(&mut self.cx, disk);
+        }
+        self.election.forget(disk);
+        self.count.forget(disk);
+        self.term_checks.forget(disk);
+        if self.cx.raft.leader() == Some(disk) {
+            self.cx.raft.forget_leader();
+        }
+    }
+
     /// Takes a status that echoes our tick `echoed`. Returns whether it is that process's first.
     fn note_answer(&mut self, from: &Name, echoed: u64, status: Box<PeerStatus>) -> bool {
         let init_request = status.init_request;
@@ -287,6 +324,7 @@ impl Replica {
             let _ = self.try_init(request, Some(echoed));
         }
         self.verify();
+        rollback::note_if_witnessed(&mut self.cx);
         self.end_doubt_if_caught_up();
         self.give_up_unshared_proposals();
         is_first
@@ -329,6 +367,11 @@ impl Replica {
             return;
         }
         rollback::witness(&mut self.cx, status);
+        if echoes_this_process {
+            for outdated in supersession::take_answer(&mut self.cx, status) {
+                self.forget_replies(outdated);
+            }
+        }
         if rollback::exposes(&self.cx, status) {
             if rollback::has_gone_on_since(&self.cx, status) {
                 self.cx.note_other_history();

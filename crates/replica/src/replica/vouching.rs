@@ -45,6 +45,7 @@ impl Replica {
     pub(super) fn confirm(&mut self, vouch: Option<Vouch>) {
         self.cx.identity.clocks.note_confirmed(vouch);
         self.cx.identity.confirm(self.cx.config.host);
+        self.lease.begin(&self.cx);
         self.cx.request_save(Urgency::Prompt);
         self.exchange.request_broadcast();
     }

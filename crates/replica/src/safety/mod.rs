@@ -6,9 +6,11 @@
 //! | `fence` | When a node of a replaced cluster stops |
 //! | `fork` | Whether two logs have different entries at one position |
 //! | `history_exchange` | Whether a node that is behind the leader's log holds the same history |
+//! | `lease` | When a running node that hangs or is cut off counts as rebooted |
 //! | `quorum` | Which voters are enough, when some have rebooted |
 //! | `rollback` | Whether this disk is an old copy |
 //! | `sole_voter` | When the only voter may trust its disk after a reboot |
+//! | `supersession` | Which of two running copies of a disk counts |
 //! | `trust` | Whose messages count |
 //! | `version` | When the cluster's version rises, and which programs may then take part |
 //! | `vouching` | When a runtime directory or the operator confirms a disk |
@@ -17,9 +19,11 @@ pub(crate) mod audit;
 pub(crate) mod fence;
 pub(crate) mod fork;
 pub(crate) mod history_exchange;
+pub(crate) mod lease;
 pub(crate) mod quorum;
 pub(crate) mod rollback;
 pub(crate) mod sole_voter;
+pub(crate) mod supersession;
 pub(crate) mod trust;
 pub(crate) mod version;
 pub(crate) mod vouching;

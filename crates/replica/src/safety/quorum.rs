@@ -123,6 +123,7 @@ fn knows_no_later_term(cx: &mut Context, membership: &Membership) -> bool {
             .map(|status| (status.term, status.is_confirmed))
         {
             _ if voter.disk == cx.disk() => Voice::Unconfirmed,
+            _ if cx.heard_starts.superseded_by(voter.disk).is_some() => Voice::Absent,
             Some((term, _)) if term > cx.raft.term() => Voice::Absent,
             Some((_, is_confirmed)) if fork::has_caught_up_with(cx, voter) => {
                 Voice::of(is_confirmed)

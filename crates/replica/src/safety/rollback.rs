@@ -14,8 +14,10 @@ use crate::saved::identity::Identity;
 use crate::saved::membership::Member;
 use crate::saved::progress::DurableProgress;
 
-/// How many of its starts a disk remembers.
-const STARTS_MAX: usize = 32;
+/// How many of its starts a disk remembers, if a majority has saved one of them.
+const STARTS_USUAL: usize = 32;
+/// How many it remembers otherwise.
+const STARTS_MAX: usize = 256;
 
 /// Records the furthest that an earlier process can have been, if this disk is the one that it left.
 /// `process` is a random number that identifies this start, and `last` is the end of the log.
@@ -30,7 +32,42 @@ pub(crate) fn note_start(identity: &mut Identity, process: u64, ballot: (Term, b
         ballot,
         durable_commit,
     });
-    starts.drain(..starts.len().saturating_sub(STARTS_MAX));
+    drop_old_starts(identity);
+}
+
+/// A disk drops no start until a majority has saved a later one. One that must all the same counts as rebooted.
+///
+/// A and B confirm a copy of C, whose first machine restarts its node in a loop. If the original dropped the start at
+/// which the two parted, B would take it for a later start of the copy, and the two would sell the copy's slots again.
+fn drop_old_starts(identity: &mut Identity) {
+    let starts = &mut identity.starts;
+    let surplus = starts.len().saturating_sub(STARTS_USUAL);
+    mutant!(RestartsAcquit => return drop(starts.drain(..surplus)));
+    let covered = starts.partition_point(|it| it.opens + 1 < identity.witnessed_open);
+    starts.drain(..surplus.min(covered));
+    if starts.len() > STARTS_MAX {
+        starts.remove(0);
+        mutant!(ManyRestartsAcquit => return);
+        if identity.doubt.is_confirmed() && identity.has_joined {
+            tracing::warn!(
+                "this node has started {STARTS_MAX} times without meeting a majority, so it counts as rebooted"
+            );
+            identity.doubt.note_reboot();
+        }
+    }
+}
+
+/// Notes that a majority has saved this start, so that later ones may [drop](drop_old_starts) those before it.
+pub(crate) fn note_if_witnessed(cx: &mut Context) {
+    let has_saved = |voter: &&Member| {
+        voter.disk == cx.disk() || cx.peers.latest(voter).is_some_and(|it| it.has_saved_start)
+    };
+    let is_news = cx.identity.witnessed_open < cx.identity.opens && !cx.has_withdrawn();
+    if is_news && cx.membership().voters().filter(has_saved).count() >= cx.membership().majority() {
+        cx.identity.witnessed_open = cx.identity.opens;
+        let is_urgent = cx.identity.starts.len() > STARTS_USUAL;
+        cx.request_save(if is_urgent { Urgency::Prompt } else { Urgency::Lazy });
+    }
 }
 
 /// Whether a disk with these starts has forgotten what an earlier process on it was seen to have.
@@ -38,7 +75,7 @@ pub(crate) fn note_start(identity: &mut Identity, process: u64, ballot: (Term, b
 ///
 /// A, B and C are rolled back, sell D's slots again, and restart. They are now further along than D
 /// ever saw them, so their latest starts would show nothing.
-fn has_forgotten(starts: &[DurableProgress], witnessed: &DurableProgress) -> bool {
+pub(crate) fn has_forgotten(starts: &[DurableProgress], witnessed: &DurableProgress) -> bool {
     mutant!(CompareLatestStart => return starts.last().is_none_or(|it| !it.covers(witnessed)));
     let own = starts.iter().find(|start| start.opens.saturating_add(1) == witnessed.opens);
     let next = starts.iter().find(|start| start.opens >= witnessed.opens);
@@ -156,6 +193,7 @@ pub(crate) fn witness(cx: &mut Context, status: &PeerStatus) {
         let known = cx.identity.witnessed.insert(status.stamp.disk, progress);
         // A start is rare, and to know of it exposes every snapshot from before it.
         let has_started = known.is_none_or(|known| known.process != progress.process);
+        cx.heard_starts.count += u64::from(has_started);
         let is_urgent = has_started && !cx.saved_starts.is_saving();
         cx.request_save(if is_urgent { Urgency::Prompt } else { Urgency::Lazy });
     }

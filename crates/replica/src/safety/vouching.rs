@@ -3,6 +3,7 @@
 //! Of the copies of a disk, at most one may count as confirmed. A runtime directory proves only that a disk
 //! is as its machine last saw it, and knows nothing of a copy on another machine. So its word is a lease,
 //! and the operator's word for a disk that has come from elsewhere takes effect once that lease has run out.
+//! The lease also [ends while a process runs](crate::safety::lease).
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -29,6 +30,12 @@ const DRIFT_MAX: Duration = Duration::from_secs(1);
 pub(crate) fn has_lease(found: &Found) -> bool {
     mutant!(ConfirmForEver => return found.is_vouched_for);
     found.stopped_for.is_some_and(|time| time <= RUNTIME_LEASE)
+}
+
+/// How much of that lease a disk has used up while it was stopped.
+pub(crate) fn time_stopped(found: &Found) -> Duration {
+    mutant!(ConfirmForEver => return Duration::ZERO);
+    found.stopped_for.unwrap_or_default()
 }
 
 /// How long a process must have run before the operator's word confirms its disk. That outlasts the lease

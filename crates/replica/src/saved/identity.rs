@@ -150,9 +150,18 @@ pub struct Identity {
     pub(crate) confirmed_on: Option<HostBoot>,
     /// How far along each other member has been seen.
     pub(crate) witnessed: BTreeMap<DiskId, DurableProgress>,
+    /// The starts that other members have witnessed, and that this disk has not.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) reported: BTreeMap<DiskId, DurableProgress>,
     /// How far along this disk was at each of its latest starts, oldest first.
     #[serde(default)]
     pub(crate) starts: Vec<DurableProgress>,
+    /// The last of its opens whose start a majority is known to have saved.
+    #[serde(default)]
+    pub(crate) witnessed_open: u64,
+    /// Since when on the machine's monotonic clock no majority has answered, while it is confirmed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) out_of_touch_since: Option<u64>,
     /// What former members remember of this disk, where the operator has vouched for it all the same.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) overruled: BTreeMap<Name, DurableProgress>,
@@ -249,7 +258,10 @@ impl Identity {
             adopted_in_boot: None,
             confirmed_on: None,
             witnessed: BTreeMap::new(),
+            reported: BTreeMap::new(),
             starts: Vec::new(),
+            witnessed_open: 0,
+            out_of_touch_since: None,
             clocks: Clocks::default(),
             last_opening: None,
             history: History::default(),

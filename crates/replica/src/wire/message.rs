@@ -6,11 +6,12 @@
 use bytes::Bytes;
 use raft::eraftpb::MessageType;
 use serde::{Deserialize, Serialize};
+use tidemark_formats::{ClusterVersion, PEER};
 use tidemark_kv::has_corrupt_effects;
 use tidemark_log::{Index, Position, Term};
 
 use super::carry::{Carries, WireError, wire_struct};
-use super::status::{PeerStatus, Reading, Sample};
+use super::status::{KnownStarts, PeerStatus, Reading, Sample, StartsMark};
 use crate::DiskId;
 use crate::protocol::entry::{kind_of, raft_entry};
 use crate::protocol::message::{Body, Content, Message, RaftMessage};
@@ -50,17 +51,23 @@ pub struct WireEntry {
 #[derive(Serialize, Deserialize)]
 enum Header {
     Status(Box<PeerStatus>),
-    Addressed {
-        cluster_id: u64,
-        from: DiskId,
-        opens: u64,
-        to: DiskId,
-        content: ContentHeader,
-        clock: Reading,
-        sample: Sample,
-    },
+    Addressed(Addressed),
     /// A status with its `met_at`, which is zero before cluster version 12.
     StatusAfterMeeting(Box<PeerStatus>, Index),
+    /// This and the next exist since peer protocol 11.
+    StatusWithStarts(Box<PeerStatus>, Index, KnownStarts),
+    Marked(Addressed, StartsMark),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Addressed {
+    cluster_id: u64,
+    from: DiskId,
+    opens: u64,
+    to: DiskId,
+    content: ContentHeader,
+    clock: Reading,
+    sample: Sample,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,24 +124,19 @@ impl Carries<crate::Doubt> for Doubt {
 impl Message {
     /// Everything in this message but its entries.
     pub fn header(&self) -> MessageHeader {
-        let (cluster_id, from, opens, to, content, clock, sample) = match &*self.0 {
-            Body::Status(status) => {
-                let packed = PeerStatus::pack(status).into();
-                return MessageHeader(match status.met_at {
-                    Index(0) => Header::Status(packed),
-                    met_at => Header::StatusAfterMeeting(packed, met_at),
-                });
-            }
-            Body::Addressed { cluster_id, from, opens, to, content, clock, sample } => (
-                *cluster_id,
-                *from,
-                *opens,
-                *to,
-                content,
-                Reading::pack(clock),
-                Sample::pack(sample),
-            ),
+        self.header_in(PEER.written_at(ClusterVersion::NEWEST))
+    }
+
+    /// Likewise, with only what that version of the peer protocol has.
+    pub fn header_in(&self, protocol: u32) -> MessageHeader {
+        let has_starts = protocol >= PEER.written_at(ClusterVersion::FOURTH);
+        let &Body::Addressed { cluster_id, from, opens, to, ref content, clock, sample, mark } =
+            &*self.0
+        else {
+            let Body::Status(status) = &*self.0 else { unreachable!("there is no third body") };
+            return MessageHeader(Header::of_status(status, has_starts));
         };
+        let (clock, sample) = (Reading::pack(&clock), Sample::pack(&sample));
         let content = match *content {
             Content::Raft(ref raft, doubt) => {
                 ContentHeader::Raft(RaftHeader::of(raft, Doubt::pack(&doubt)))
@@ -162,7 +164,11 @@ impl Message {
                 ContentHeader::Shared { entry, doubt: Doubt::pack(&doubt) }
             }
         };
-        MessageHeader(Header::Addressed { cluster_id, from, opens, to, content, clock, sample })
+        let addressed = Addressed { cluster_id, from, opens, to, content, clock, sample };
+        MessageHeader(match mark.filter(|_| has_starts) {
+            Some(mark) => Header::Marked(addressed, StartsMark::pack(&mark)),
+            None => Header::Addressed(addressed),
+        })
     }
 
     /// Passes the term, the kind and the payload of each of this message's entries to `visit`.
@@ -185,18 +191,20 @@ impl Message {
         header: MessageHeader,
         entries: impl Iterator<Item = Result<WireEntry, WireError>>,
     ) -> Result<Self, WireError> {
-        let (cluster_id, from, opens, to, content, clock, sample) = match header.0 {
-            Header::Status(status) => {
-                return Ok(Self::new(Body::Status(Box::new(status.unpack()))));
-            }
-            Header::StatusAfterMeeting(status, met_at) => {
-                let status = status::PeerStatus { met_at, ..status.unpack() };
-                return Ok(Self::new(Body::Status(Box::new(status))));
-            }
-            Header::Addressed { cluster_id, from, opens, to, content, clock, sample } => {
-                (cluster_id, from, opens, to, content, clock.unpack(), sample.unpack())
-            }
+        let status = |status: Box<PeerStatus>, met_at, known: Option<KnownStarts>| {
+            let status =
+                status::PeerStatus { met_at, known_starts: known.unpack(), ..status.unpack() };
+            Ok(Self::new(Body::Status(Box::new(status))))
         };
+        let (addressed, mark) = match header.0 {
+            Header::Status(it) => return status(it, Index(0), None),
+            Header::StatusAfterMeeting(it, met_at) => return status(it, met_at, None),
+            Header::StatusWithStarts(it, met_at, known) => return status(it, met_at, Some(known)),
+            Header::Addressed(addressed) => (addressed, None),
+            Header::Marked(addressed, mark) => (addressed, Some(mark.unpack())),
+        };
+        let Addressed { cluster_id, from, opens, to, content, clock, sample } = addressed;
+        let (clock, sample) = (clock.unpack(), sample.unpack());
         let content = match content {
             ContentHeader::Raft(header) => {
                 Content::Raft(header.message(from, to, entries)?, header.doubt.unpack())
@@ -217,7 +225,20 @@ impl Message {
                 Content::Shared { entry, doubt: doubt.unpack() }
             }
         };
-        Ok(Self::new(Body::Addressed { cluster_id, from, opens, to, content, clock, sample }))
+        Ok(Self::new(Body::Addressed { cluster_id, from, opens, to, content, clock, sample, mark }))
+    }
+}
+
+impl Header {
+    fn of_status(status: &status::PeerStatus, has_starts: bool) -> Self {
+        let packed = PeerStatus::pack(status).into();
+        match (status.known_starts.as_ref().filter(|_| has_starts), status.met_at) {
+            (Some(known), met_at) => {
+                Self::StatusWithStarts(packed, met_at, KnownStarts::pack(known))
+            }
+            (None, Index(0)) => Self::Status(packed),
+            (None, met_at) => Self::StatusAfterMeeting(packed, met_at),
+        }
     }
 }
 

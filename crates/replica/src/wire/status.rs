@@ -5,7 +5,7 @@ use tidemark_log::{Index, Position, Term};
 
 use super::carry::{wire_enum, wire_struct};
 use super::membership::{Membership, Mode};
-use crate::protocol::{health, status};
+use crate::protocol::{health, starts, status};
 use crate::saved::history::{self, History, Openings};
 use crate::saved::{lost_time, progress};
 use crate::{DiskId, InitToken, Losses, Name};
@@ -50,7 +50,15 @@ wire_struct!(pub(super) PeerStatus carries status::PeerStatus {
     samples: Vec<Sample>,
     term_ends: Vec<Position>,
     asks_for_shares: bool,
-} without met_at);
+} without met_at, known_starts);
+
+wire_struct!(pub(super) KnownStarts carries starts::KnownStarts {
+    count: u64,
+    echoed_count: u64,
+    latest: Vec<(DiskId, DurableProgress)>,
+});
+
+wire_struct!(pub(super) StartsMark carries starts::StartsMark { process: u64, count: u64 });
 
 wire_struct!(Stamp carries status::Stamp { disk: DiskId, process: u64, tick: u64 });
 

@@ -45,6 +45,27 @@ fn a_status_with_a_meeting_has_a_variant_of_its_own() {
 }
 
 #[test]
+fn starts_travel_only_to_a_peer_that_has_protocol_11() {
+    let status = STATUS.trim().split_once(':').unwrap().1.strip_suffix('}').unwrap();
+    let hex = include_str!("samples/status.hex").strip_prefix("00").unwrap();
+    let known = r#"{"count": 1, "echoed_count": 2, "latest": [[3,
+        {"process": 4, "tick": 5, "opens": 6, "ballot": [7, true], "durable_commit": 8}]]}"#;
+    let with_starts = format!(r#"{{"StatusWithStarts": [{status}, 0, {known}]}}"#);
+    assert_sent_as(&with_starts, &format!("03{hex}00 0102 01 03 040506 0701 08"));
+    let addressed = r#"{"cluster_id": 1, "from": 2, "opens": 3, "to": 4, "content": "AskForExtension",
+        "clock": {"boot": 5, "millis": 6, "age_millis": 7},
+        "sample": {"position": {"term": 8, "index": 9}, "hash": null}}"#;
+    let marked = format!(r#"{{"Marked": [{addressed}, {{"process": 10, "count": 11}}]}}"#);
+    assert_sent_as(&marked, "04 01020304 06 050607 0809 00 0a0b");
+
+    let bytes = |json: &str, protocol| {
+        postcard::to_stdvec(&received(json).unwrap().header_in(protocol)).unwrap()
+    };
+    assert_eq!(bytes(&with_starts, 10), bytes(STATUS, 11));
+    assert_eq!(bytes(&marked, 10), bytes(&format!(r#"{{"Addressed": {addressed}}}"#), 11));
+}
+
+#[test]
 fn a_secret_travels_beside_any_former_seats() {
     for secret in [None, Some(crate::Secret([0; 16])), Some(crate::Secret([0xab; 16]))] {
         for former_seats in [vec![], vec![("secret".into(), "abc:1".to_owned())]] {

@@ -26,7 +26,7 @@ impl Protocol {
         if made_up::is_in(PEER, self.0) {
             out.put_u8(MADE_UP_TAG);
         }
-        message.encode(out);
+        message.encode_in(self.0, out);
     }
 
     /// The part of a frame's body that the codec decodes.

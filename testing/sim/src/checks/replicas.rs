@@ -195,7 +195,10 @@ impl ReplicaChecker<'_> {
             let outlives_vouch = self.machines[machine].was_vouched_for
                 && identity.doubt.is_confirmed()
                 && identity.membership.members.iter().any(is_unmet);
-            let has_cause = self.machines[machine].lost_time >= LOST_TIME_MIN || outlives_vouch;
+            let has_cause = self.machines[machine].lost_time >= LOST_TIME_MIN
+                || outlives_vouch
+                || self.machines[machine].may_meet_twins
+                || self.machines[machine].may_lose_lease(self.now);
             require!(has_cause, NoFalseAlarm, "n{machine} says that it has lost time");
             self.coverage.hit(machine, CoverageMark::LostTime);
             return Ok(());

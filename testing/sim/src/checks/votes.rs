@@ -19,6 +19,8 @@ pub struct VoteChecker {
     votes: BTreeMap<(DiskId, Term), DiskId>,
     /// The leader of each term, as its disk and the incarnation of its process.
     leaders: BTreeMap<Term, (DiskId, u64)>,
+    /// A disk of which two copies run, so that neither knows what the other has said.
+    excused: Option<DiskId>,
 }
 
 impl VoteChecker {
@@ -32,6 +34,7 @@ impl VoteChecker {
     ) -> Checked {
         let term = match pledge {
             Pledge::Nothing | Pledge::Part => return Ok(()),
+            Pledge::Term(_) | Pledge::Vote(..) if self.excused == Some(disk) => return Ok(()),
             Pledge::Term(term) => term,
             Pledge::Vote(term, candidate) => {
                 let first = *self.votes.entry((disk, term)).or_insert(candidate);
@@ -51,6 +54,9 @@ impl VoteChecker {
 
     /// A disk starts with this term and vote. It must not have forgotten any that it spoke of.
     pub fn check_boot(&self, (machine, disk): (usize, DiskId), meta: &Meta) -> Checked {
+        if self.excused == Some(disk) {
+            return Ok(());
+        }
         let (found, spoken) = (meta.term, self.terms.get(&disk).copied().unwrap_or_default());
         require!(
             found >= spoken,
@@ -60,6 +66,12 @@ impl VoteChecker {
         let kept = self.votes.get(&(disk, found)).is_none_or(|it| meta.vote == Some(it.0));
         require!(kept, Votes, "n{machine} has forgotten its vote in term {found}");
         Ok(())
+    }
+
+    /// Two copies of that disk run from now on. A term must still have only one leader.
+    #[cfg(test)]
+    pub fn excuse(&mut self, disk: DiskId) {
+        self.excused = Some(disk);
     }
 
     /// That disk has gone back in time unnoticed, so it cannot know what it has said.

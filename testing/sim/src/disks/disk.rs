@@ -77,7 +77,7 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub(super) fn new(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         let files = FaultDisk::new(seed);
         files.mount_volatile(Path::new(RUNTIME_DIR)).expect("a new disk does not fail");
         Self {
@@ -97,6 +97,21 @@ impl Disk {
             runtime_was_ever_lost: false,
             has_outlived_rollback: false,
         }
+    }
+
+    /// What another machine finds on a block-level snapshot of this disk.
+    #[cfg(test)]
+    pub fn snapshot_elsewhere(&self) -> Self {
+        let files = self.files.fork();
+        files.power_loss();
+        let (snapshot, identity) = (self.snapshot.clone(), self.identity.clone());
+        Self { files, snapshot, identity, ..Self::new(0) }
+    }
+
+    /// Another copy of this disk runs too, so a witness of that may expose this one at any time.
+    #[cfg(test)]
+    pub fn note_twin(&mut self) {
+        self.has_outlived_rollback = true;
     }
 
     pub fn files(&self) -> &FaultDisk {

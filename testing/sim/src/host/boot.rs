@@ -12,18 +12,16 @@ use crate::agenda::{TICK, Time, as_duration};
 use crate::coverage::CoverageMark;
 use crate::disks::log_config;
 use crate::faults::Stop;
+use crate::host::LISTEN_TICKS;
 use crate::host::process::{Process, Work};
 use crate::host::state::{Applier, State};
 use crate::latency::Latency;
-use crate::machine::{address_of, name_of};
+use crate::machine::{address_of, name_of, number_of};
 use crate::operator::CommandLine;
 use crate::plan::{Compactor, RETENTION_TICKS};
 use crate::trace::{At, note};
 use crate::violation::{Checked, Violation, broken};
 use crate::world::{Event, World};
-
-/// Several rounds of status exchange, as in the server.
-const LISTEN_TICKS: u64 = 12;
 
 /// Why a boot did not succeed.
 enum BootFailure {
@@ -240,14 +238,14 @@ impl World {
     }
 
     fn replica_config(&mut self, machine: usize) -> Config {
-        let (plan, CommandLine { listed, join }) =
-            (&self.plan, self.operator.command_line(machine));
-        let listed = (0..plan.machines()).filter(|it| listed.has(*it));
         let own = &self.machines[machine];
-        let address = |it| if it == machine { own.address.clone() } else { address_of(it) };
+        let seat = number_of(&own.name);
+        let (plan, CommandLine { listed, join }) = (&self.plan, self.operator.command_line(seat));
+        let listed = (0..plan.machines()).filter(|it| listed.has(*it));
+        let address = |it| if it == seat { own.address.clone() } else { address_of(it) };
         Config {
             joined: None,
-            name: name_of(machine),
+            name: own.name.clone(),
             initial_cluster: listed.map(|it| (name_of(it), address(it))).collect(),
             host: own.host,
             record: own.record.clone(),

@@ -7,3 +7,6 @@ pub mod log;
 pub mod process;
 pub mod reads;
 pub mod state;
+
+/// Several rounds of status exchange, as in the server.
+const LISTEN_TICKS: u64 = 12;

@@ -21,6 +21,7 @@ use crate::checks::watchers::Watcher;
 use crate::clients::{CallId, Caller, LARGE_REPLY_BYTES_MAX, has_large_reply};
 use crate::coverage::CoverageMark;
 use crate::faults::Stop;
+use crate::host::LISTEN_TICKS;
 use crate::host::log::LogThreads;
 use crate::host::state::{Applier, StateWork};
 use crate::latency::Latency;
@@ -220,6 +221,10 @@ impl World {
         let machine = process.machine;
         if std::mem::take(&mut process.has_stood_still) {
             process.core.handle(Input::StoodStill);
+            // The server dials every peer again, and each dial ends before the node stops waiting for it.
+            for peer in 0..self.machines.len() {
+                self.schedule(machine, (LISTEN_TICKS - 2) * TICK, Work::Link(peer));
+            }
         }
         let now = self.now();
         let clock = self.machines[machine].read_clock(now);
@@ -409,13 +414,33 @@ impl World {
         // A partition is noticed late, or never.
         let peer = self.rng.usize(..self.machines.len());
         self.follow_link(process, peer);
+        self.note_touch(process);
         self.scrub(process);
         self.replica_checker().after_tick(process);
         Ok(())
     }
 
+    /// Notes whether this process could renew its lease now, for the check of one that says it has lapsed.
+    fn note_touch(&mut self, process: &Process) {
+        let (machine, now) = (process.machine, self.now());
+        let membership = &process.core.replica().identity().membership;
+        let answers = |peer: &usize| {
+            let other = &self.machines[*peer];
+            let is_cut = self.network.is_cut(machine, *peer, now)
+                || self.network.is_cut(*peer, machine, now);
+            *peer == machine || (other.process.is_some() && other.paused_until <= now && !is_cut)
+        };
+        let voters = membership.voters().map(|it| self.network.resolve(machine, &it.name));
+        let has_majority = voters.filter(answers).count() >= membership.majority();
+        let own = &mut self.machines[machine];
+        own.note_touch(now, has_majority && !own.io.is_hung(Io::LogSync, now));
+    }
+
     fn follow_link(&mut self, process: &mut Process, peer: usize) {
         let other = &self.machines[peer];
+        if self.network.resolve(process.machine, &other.name) != peer {
+            return process.links.remove(peer);
+        }
         let up = other.process.is_some() && !self.network.is_cut(process.machine, peer, self.now());
         // A frozen process accepts a connection, and then keeps the dialler waiting.
         let is_frozen = other.paused_until > self.now();
@@ -424,8 +449,8 @@ impl World {
             let answers =
                 up && !is_frozen && !self.network.is_cut(peer, process.machine, self.now());
             let found = other.process.as_ref().filter(|_| answers);
-            let address = address_of(peer);
             let lineage = found.and_then(|it| it.core.replica().announced_lineage());
+            let address = address_of(number_of(&other.name));
             let found = lineage.map(|lineage| SeededNode { lineage });
             let found = found.or_else(|| other.rehearsal.clone());
             process.core.handle(Input::Dialled(&other.name, &address, found));
@@ -516,7 +541,7 @@ impl World {
                         self.coverage.hit(machine, CoverageMark::Voted);
                     }
                 }
-                self.send(machine, number_of(&to), message)?;
+                self.send(machine, self.network.resolve(machine, &to), message)?;
             }
             Output::Prefetch(it) => self.schedule_with(machine, latency.read, Work::Prefetch(it)),
             Output::Read(it) => self.schedule_with(machine, latency.read, Work::Read(it)),
@@ -547,7 +572,7 @@ impl World {
             // The other donors only give values, which the simulator's states have in their rows.
             Output::FetchCheckpoint { donors, at_least } => {
                 let member = process.core.replica().identity().membership.member(donors[0]);
-                let place = member.map_or(machine, |member| number_of(&member.name));
+                let place = member.map_or(machine, |it| self.network.resolve(machine, &it.name));
                 self.begin_fetch(process, (place, donors[0]), at_least)?;
             }
             Output::Restart => process.ended = Some(Stop::Clean),

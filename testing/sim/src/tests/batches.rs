@@ -186,8 +186,11 @@ fn the_lost_claims_of_a_batch_are_answered_together() {
             }
             false
         });
-        let calls = burst(world, follower, &[RequestKind::Claim], 30)?;
-        all_succeed(world, calls)?;
+        // A node that polls after each call sends each alone.
+        for _ in 0..3 {
+            let calls = burst(world, follower, &[RequestKind::Claim], 30)?;
+            all_succeed(world, calls)?;
+        }
         require!(most.get() > 2, Liveness, "no message had over {} replies", most.get());
         Ok(())
     });

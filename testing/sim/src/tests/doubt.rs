@@ -30,6 +30,12 @@ pub fn catches_without_meetings(mutant: Mutant, promise: Promise, plan: &Plan, s
     tidemark_mutant::beside(Mutant::KeepNoMeetings, || catches(mutant, promise, plan, scenario));
 }
 
+/// Like [`catches`], for a mutant that the news of starts would hide. The scenario must heal both with and without that.
+pub fn catches_in_old_protocol(mutant: Mutant, promise: Promise, plan: &Plan, scenario: Scenario) {
+    heals(plan, scenario);
+    catches(mutant, promise, &Plan { has_old_protocol: true, ..plan.clone() }, scenario);
+}
+
 /// Like [`catches`], for a mutant that shows only if a crash makes a node forget its latest commits.
 pub fn catches_if_commits_are_forgotten(
     mutant: Mutant,

@@ -262,7 +262,11 @@ fn every_election_says_why_it_began() {
     let logs = logs_of_an_election(|machine| Fault::Pause { machine, lasts: 19 * TICK });
     assert!(logs.contains("standing for election: this node knows of no leader"), "{logs}");
     assert!(logs.contains("was silent for an election timeout"), "{logs}");
-    assert!(logs.contains("term 2 has begun. This node's ticks were lately up to 4"), "{logs}");
+    // The pause lasts 475 ms, and begins up to a tick after the last one.
+    let says = |gap| {
+        logs.contains(&format!("term 2 has begun. This node's ticks were lately up to {gap} ms"))
+    };
+    assert!((475..=502).any(says), "{logs}");
 
     let kill = |machine| Fault::Stop { machine, how: Stop::Kill, down: 30 * TICK };
     let logs = logs_of_an_election(kill);

@@ -80,10 +80,15 @@ fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
     world.run_for(A_WHILE)
 }
 
+/// In the present protocol, a leader that has restarted takes no acknowledgement from a follower whose statuses are lost.
+fn without_statuses() -> Plan {
+    Plan { has_old_protocol: true, ..Plan::plain(Strict, 5) }
+}
+
 #[test]
 fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
     let scenario: Scenario = |world| shrink_twice(world, SecondRemoval::AfterTheElection);
-    let plan = Plan::plain(Strict, 5);
+    let plan = without_statuses();
     heals(&plan, scenario);
     breaks(Promise::Majority, Mutant::ChangeBeforeCommit, &plan, scenario);
 }
@@ -91,9 +96,9 @@ fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
 #[test]
 pub fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both() {
     let scenario: Scenario = |world| shrink_twice(world, SecondRemoval::BeforeTheRestart);
-    heals(&Plan::plain(Strict, 5), scenario);
+    heals(&without_statuses(), scenario);
     // A strict leader recalls its commit index after the restart, and passes it on.
-    let plan = Plan::plain(Relaxed, 5);
+    let plan = Plan { mode: Relaxed, ..without_statuses() };
     heals(&plan, scenario);
     breaks(Promise::Durability, Mutant::IgnoreSupersededMembership, &plan, scenario);
 }

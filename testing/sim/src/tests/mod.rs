@@ -47,6 +47,7 @@ mod staging;
 mod standby;
 mod survivors;
 mod three_hops;
+mod twins;
 mod undetectable;
 mod upgrades;
 mod watchers;

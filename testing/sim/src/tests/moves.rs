@@ -17,15 +17,15 @@ use crate::recovery::adopt;
 use crate::violation::{Checked, Promise, require};
 use crate::world::World;
 
-fn lease() -> Time {
+pub fn lease() -> Time {
     TICK * (RUNTIME_LEASE.as_micros() / as_duration(TICK).as_micros()) as Time
 }
 
-fn is_confirmed(world: &World, machine: usize) -> bool {
+pub fn is_confirmed(world: &World, machine: usize) -> bool {
     world.replica(machine).is_some_and(|it| it.identity().doubt.is_confirmed())
 }
 
-fn vouch(world: &mut World, machine: usize) -> Checked {
+pub fn vouch(world: &mut World, machine: usize) -> Checked {
     let call = world.call(machine, Operation::Vouch(world.node(machine).process()));
     require!(world.answer_to(call)?.is_ok(), Liveness, "the operator's word was refused");
     Ok(())

@@ -33,53 +33,65 @@ pub fn kind(message: &PeerMessage) -> Option<MessageKind> {
 
 #[test]
 pub fn a_vote_does_not_outlive_the_rollback_of_its_disk() {
-    catches(Mutant::NoRecount, Promise::Durability, &Plan::plain(Strict, 5), |world| {
-        let [leader, holder, old, candidate, last] = world.come_to_rest::<5>()?;
-        world.back_up(&[old])?;
-        let term = world.node(leader).term();
-        // The leader and one follower stand still. Only `old` hears of the campaign, and votes.
-        for machine in [leader, holder] {
-            world.inject(Fault::Pause { machine, lasts: 20 * TICK })?;
-        }
-        let request = Rc::new(RefCell::new(None));
-        let kept = request.clone();
-        world.network.drop_if(move |from, to, it| {
-            let is_late = (from, to, kind(it)) == (candidate, last, Some(MessageKind::Vote));
-            if is_late {
-                kept.replace(Some(it.clone()));
+    super::doubt::catches_in_old_protocol(
+        Mutant::NoRecount,
+        Promise::Durability,
+        &Plan::plain(Strict, 5),
+        |world| {
+            let [leader, holder, old, candidate, last] = world.come_to_rest::<5>()?;
+            world.back_up(&[old])?;
+            let term = world.node(leader).term();
+            // The leader and one follower stand still. Only `old` hears of the campaign, and votes.
+            for machine in [leader, holder] {
+                world.inject(Fault::Pause { machine, lasts: 20 * TICK })?;
             }
-            let is_news =
-                (from == candidate || from == old) && kind(it) == Some(MessageKind::Status);
-            let is_rival = from != candidate && kind(it) == Some(MessageKind::PreVote);
-            is_late || is_news || is_rival || to == leader || to == holder
-        });
-        for machine in [old, candidate, last] {
-            world.break_connection(machine, leader);
-        }
-        world.until("it votes", |it| it.node(old).term() > term)?;
-        world.run_for(2 * TICK)?;
-        world.inject(Fault::Pause { machine: candidate, lasts: STANDSTILL - 10 * TICK })?;
-        let wakes_at = world.machines[candidate].paused_until;
+            let request = Rc::new(RefCell::new(None));
+            let kept = request.clone();
+            world.network.drop_if(move |from, to, it| {
+                let is_late = (from, to, kind(it)) == (candidate, last, Some(MessageKind::Vote));
+                if is_late {
+                    kept.replace(Some(it.clone()));
+                }
+                let is_news =
+                    (from == candidate || from == old) && kind(it) == Some(MessageKind::Status);
+                let is_rival = from != candidate && kind(it) == Some(MessageKind::PreVote);
+                is_late || is_news || is_rival || to == leader || to == holder
+            });
+            for machine in [old, candidate, last] {
+                world.break_connection(machine, leader);
+            }
+            world.until("it votes", |it| it.node(old).term() > term)?;
+            world.run_for(2 * TICK)?;
+            world.inject(Fault::Pause { machine: candidate, lasts: STANDSTILL - 10 * TICK })?;
+            let wakes_at = world.machines[candidate].paused_until;
 
-        // The voter is rolled back, and the old leader confirms it. It then helps to commit a write.
-        let is_quiet =
-            move |to, it: &PeerMessage| to == candidate || kind(it) == Some(MessageKind::PreVote);
-        world.network.drop_if(move |_, to, it| is_quiet(to, it));
-        world.roll_back(&[old])?;
-        world.until("it is confirmed", |it| it.node(old).identity().doubt.is_confirmed())?;
-        world.network.drop_if(move |_, to, it| is_quiet(to, it) || (to == last && is_append(it)));
-        world.write(leader, 1)?;
+            // The voter is rolled back, and the old leader confirms it. It then helps to commit a write.
+            let is_quiet = move |to, it: &PeerMessage| {
+                to == candidate || kind(it) == Some(MessageKind::PreVote)
+            };
+            world.network.drop_if(move |_, to, it| is_quiet(to, it));
+            world.roll_back(&[old])?;
+            world.until("it is confirmed", |it| it.node(old).identity().doubt.is_confirmed())?;
+            world
+                .network
+                .drop_if(move |_, to, it| is_quiet(to, it) || (to == last && is_append(it)));
+            world.write(leader, 1)?;
 
-        // The last voter loses the leader, and the request for its vote arrives.
-        world.network.drop_if(move |from, to, it| is_quiet(to, it) || (from, to) == (leader, last));
-        world.run_for(wakes_at.saturating_sub(world.now() + TICK))?;
-        world.break_connection(last, leader);
-        world.network.drop_if(move |from, to, _| from == leader || (from, to) == (old, candidate));
-        let message = request.take().expect("it has campaigned");
-        let packet = Packet { from: candidate, to: last, sent_at: world.now(), message };
-        world.agenda.after(1, Event::Packet(packet));
-        world.run_for(A_WHILE)
-    });
+            // The last voter loses the leader, and the request for its vote arrives.
+            world
+                .network
+                .drop_if(move |from, to, it| is_quiet(to, it) || (from, to) == (leader, last));
+            world.run_for(wakes_at.saturating_sub(world.now() + TICK))?;
+            world.break_connection(last, leader);
+            world
+                .network
+                .drop_if(move |from, to, _| from == leader || (from, to) == (old, candidate));
+            let message = request.take().expect("it has campaigned");
+            let packet = Packet { from: candidate, to: last, sent_at: world.now(), message };
+            world.agenda.after(1, Event::Packet(packet));
+            world.run_for(A_WHILE)
+        },
+    );
 }
 
 /// The third holder has yet to save what it witnessed. But its status shows a longer log than the candidate's.
@@ -178,10 +190,9 @@ pub fn a_witness_halts_beyond_the_terms_that_the_leader_remembers() {
         witness_returns_after(A_WHILE, 1030, 0).unwrap();
         if tidemark_mutant::ENABLED {
             let _activation = tidemark_mutant::activate(Some(Mutant::TrustForgottenTerms));
-            assert_eq!(
-                witness_returns_after(A_WHILE, 1030, 0).unwrap_err().promise,
-                Promise::Durability
-            );
+            // With some seeds, the rows show the fork too.
+            let loss = (0..8).find_map(|seed| witness_returns_after(A_WHILE, 1030, seed).err());
+            assert_eq!(loss.map(|it| it.promise), Some(Promise::Durability));
             CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::TrustForgottenTerms));
         }
     });
@@ -395,6 +406,9 @@ pub fn a_witness_halts_although_the_others_have_repeated_its_term() {
             let sold = world.last(witness);
             world.isolate(&[witness]);
             world.run_for(A_WHILE)?;
+            // A status that is still on its way would expose one of the two to the other.
+            world.switch_off(&old)?;
+            world.run_for(2 * TICK)?;
             world.roll_back_unspared(&old)?;
             world.history.forget_after(snapshot);
             world.calls.forget_revisions();

@@ -161,7 +161,8 @@ pub fn a_follower_that_missed_two_new_voters_does_not_count_a_majority_of_three(
         deafen(world, [old, follower], |_| false);
         world.run_for(5 * TICK)
     };
-    let plan = Plan::plain(Strict, 3);
+    // Otherwise a follower that hears no statuses is given no commit index at all.
+    let plan = Plan { has_old_protocol: true, ..Plan::plain(Strict, 3) };
     heals(&plan, scenario);
     breaks(Promise::Linearizability, Mutant::ConfirmWithOldMembership, &plan, scenario);
 }

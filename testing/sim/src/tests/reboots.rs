@@ -269,24 +269,33 @@ pub fn a_leader_that_cannot_commit_makes_way_for_a_confirmed_majority() {
 
 #[test]
 pub fn a_witness_exposes_an_old_copy_that_has_overtaken_it_and_restarted() {
-    catches(Mutant::CompareLatestStart, Promise::OldDisk, &Plan::plain(Strict, 5), |world| {
-        let [witness, old, others @ ..] = world.come_to_rest::<5>()?;
-        let id = world.node(old).identity().disk;
-        world.inject(Fault::Backup { machine: old })?;
-        world.network.drop_if(move |from, to, _| from == old && to != witness);
-        world.write(witness, 3)?;
-        world.run_for(A_WHILE)?;
-        world.switch_off(&[witness])?;
-        world.roll_back(&[old])?;
-        world.network.remove_filter();
-        world.await_service(old)?;
-        world.write(others[0], 10)?;
-        world.restart(&[old], Stop::Kill, &[])?;
-        world.restart(&[witness], Stop::Kill, &[])?;
-        world.run_for(A_WHILE)?;
-        require!(world.node(old).identity().disk != id, OldDisk, "the old copy has kept its id");
-        Ok(())
-    });
+    super::doubt::catches_in_old_protocol(
+        Mutant::CompareLatestStart,
+        Promise::OldDisk,
+        &Plan::plain(Strict, 5),
+        |world| {
+            let [witness, old, others @ ..] = world.come_to_rest::<5>()?;
+            let id = world.node(old).identity().disk;
+            world.inject(Fault::Backup { machine: old })?;
+            world.network.drop_if(move |from, to, _| from == old && to != witness);
+            world.write(witness, 3)?;
+            world.run_for(A_WHILE)?;
+            world.switch_off(&[witness])?;
+            world.roll_back(&[old])?;
+            world.network.remove_filter();
+            world.await_service(old)?;
+            world.write(others[0], 10)?;
+            world.restart(&[old], Stop::Kill, &[])?;
+            world.restart(&[witness], Stop::Kill, &[])?;
+            world.run_for(A_WHILE)?;
+            require!(
+                world.node(old).identity().disk != id,
+                OldDisk,
+                "the old copy has kept its id"
+            );
+            Ok(())
+        },
+    );
 }
 
 #[test]

@@ -200,7 +200,8 @@ fn a_relaxed_log_keeps_what_no_majority_has_synced() {
 
 #[test]
 fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
-    heals(&Plan::plain(Strict, 3), |world| {
+    // Otherwise the leader takes no acknowledgement from a process that has not answered it.
+    heals(&Plan { has_old_protocol: true, ..Plan::plain(Strict, 3) }, |world| {
         let [leader, seat, _] = world.leader_first();
         world.hang_states(&[seat], LONG)?;
         world.restart(&[seat], Stop::Kill, &[DiskFault::Unmounted])?;

@@ -13,11 +13,12 @@ use tidemark_replica::{ELECTION_TICKS, Message, MessageKind, Waiting};
 
 use super::doubt::{catches, lazy};
 use super::scenario::{A_WHILE, Scenario, heals, is_append};
-use crate::agenda::{SECOND, TICK};
+use crate::agenda::{SECOND, TICK, Time};
 use crate::clients::RequestKind;
 use crate::coverage::CoverageMark;
 use crate::disks::{Damage, DiskFault};
 use crate::faults::{Fault, STANDSTILL, Stop};
+use crate::machine::MachineSet;
 use crate::machine::name_of;
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
@@ -99,15 +100,27 @@ pub fn one_machine_that_is_restored_with_its_memory_loses_no_write() {
     }
 }
 
-/// Cuts a follower off for two hours, which all spend paused. Returns the leader, the other, and that follower.
+/// Two hours pass, which all three spend paused, but for the moments in which they renew their leases.
+fn pass_hours(world: &mut World) -> Checked {
+    let lasts = 240 * SECOND;
+    for _ in 0..30 {
+        (0..3).try_for_each(|machine| world.inject(Fault::Pause { machine, lasts }))?;
+        world.run_for(lasts + A_WHILE / 4)?;
+    }
+    world.run_for(A_WHILE)
+}
+
+/// Parts the followers from each other for two hours, and then cuts the second off. Returns the first leader, and those.
 fn part_for_hours(world: &mut World) -> Checked<[usize; 3]> {
-    let all @ [.., away] = world.come_to_rest::<3>()?;
-    world.isolate(&[away]);
-    let lasts = 7200 * SECOND;
-    all.into_iter().try_for_each(|machine| world.inject(Fault::Pause { machine, lasts }))?;
-    world.run_for(lasts + 3 * A_WHILE)?;
-    let leader = world.leader().expect("two are a majority");
-    Ok([leader, 3 - leader - away, away])
+    let all @ [first, other, away] = world.come_to_rest::<3>()?;
+    let (one, two) = (MachineSet::of([other]), MachineSet::of([away]));
+    world.network.cut(one, two, Time::MAX);
+    world.network.cut(two, one, Time::MAX);
+    pass_hours(world)?;
+    world.network.isolate(two, Time::MAX);
+    world.run_for(A_WHILE)?;
+    world.await_service(first)?;
+    Ok(all)
 }
 
 #[test]
@@ -129,7 +142,11 @@ pub fn a_restored_machine_loses_no_write_beside_a_member_that_was_away_for_hours
 #[test]
 fn a_member_whose_clock_has_drifted_ahead_for_hours_returns_without_an_election() {
     heals(&Plan::plain(Strict, 3), |world| {
-        let [leader, other, away] = part_for_hours(world)?;
+        let [.., away] = world.come_to_rest::<3>()?;
+        world.network.isolate(MachineSet::of([away]), Time::MAX);
+        pass_hours(world)?;
+        let leader = world.leader().expect("two are a majority");
+        let other = 3 - leader - away;
         for _ in 0..30 {
             world.run_for(2 * SECOND / 10)?;
             for machine in [leader, other] {

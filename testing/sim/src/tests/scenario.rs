@@ -96,7 +96,7 @@ pub fn breaks(promise: Promise, mutant: Mutant, plan: &Plan, scenario: Scenario)
 
 /// The fields of a status, by their names on the wire.
 pub fn status_fields(status: &tidemark_replica::Message) -> serde_json::Value {
-    let mut header = serde_json::to_value(status.header()).unwrap();
+    let mut header = serde_json::to_value(status.header_in(10)).unwrap();
     let plain = header["Status"].take();
     if plain.is_null() { header["StatusAfterMeeting"][0].take() } else { plain }
 }

@@ -57,6 +57,8 @@ struct Grant {
     /// What the voter may have lost.
     doubt: Doubt,
     recount: Recount,
+    /// Whether its process has been [superseded](crate::safety::supersession) since.
+    is_void: bool,
 }
 
 /// What the latest recount has made of a grant.
@@ -287,7 +289,7 @@ impl Election {
             self.campaign = (role, term);
             self.grants.clear();
         }
-        let grant = Grant { message, doubt, recount: Recount::Unasked };
+        let grant = Grant { message, doubt, recount: Recount::Unasked, is_void: false };
         self.grants.entry(DiskId(grant.message.from)).or_insert(grant);
         self.count(cx);
         if self.recount_round() == 0 {
@@ -303,6 +305,11 @@ impl Election {
             grant.recount = Recount::Answered;
             self.count(cx);
         }
+    }
+
+    /// That voter's grant no longer counts. It stays, so that no two recounts cover the same number of votes.
+    pub fn forget(&mut self, voter: DiskId) {
+        self.grants.entry(voter).and_modify(|grant| grant.is_void = true);
     }
 
     /// A recount is known by the number of votes that it covers.
@@ -323,7 +330,7 @@ impl Election {
             return;
         }
         self.won_in_doubt = outcome == Outcome::WonInDoubt;
-        for grant in std::mem::take(&mut self.grants).into_values() {
+        for grant in std::mem::take(&mut self.grants).into_values().filter(|it| !it.is_void) {
             if (cx.raft.role(), cx.raft.term()) == self.campaign {
                 cx.raft.step(grant.message);
             }
@@ -399,7 +406,8 @@ impl Election {
     /// The outcome with those of the grants that `count`.
     fn tally(&self, cx: &Context, counts: impl Fn(&Grant) -> bool) -> Outcome {
         let doubt_of = |voter: &Member| {
-            self.grants.get(&voter.disk).filter(|grant| counts(grant)).map(|grant| grant.doubt)
+            let grant = self.grants.get(&voter.disk)?;
+            (counts(grant) && !grant.is_void).then_some(grant.doubt)
         };
         let voters = || cx.membership().voters();
         let ballots: Vec<Ballot> =

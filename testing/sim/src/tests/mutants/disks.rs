@@ -2,7 +2,7 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{doubt, moves, old_disks, reboots, restores, witnesses};
+use crate::tests::{doubt, moves, old_disks, reboots, restores, twins, witnesses};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
@@ -29,6 +29,16 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::ConfirmForEver | Mutant::VouchAtOnce => moves::an_original_that_returns_to_its_old_machine_loses_no_write_of_its_adopted_copy,
         Mutant::VouchForAnyProcess => moves::a_repeated_request_to_vouch_confirms_no_later_rollback,
         Mutant::SkipVerification => old_disks::an_old_copy_that_hears_none_of_its_witnesses_takes_no_part,
+        Mutant::IgnoreReportedStarts => twins::an_original_completes_no_quorum_with_a_witness_of_its_copy,
+        Mutant::ForgetReportedStarts => twins::the_news_of_a_copy_outlasts_the_removal_of_its_witnesses,
+        Mutant::CountBeforeStatus => twins::a_vote_that_overtakes_the_news_of_a_copy_does_not_count,
+        Mutant::ReadBeforeStatus => twins::a_follower_that_has_not_heard_of_a_copy_serves_no_read_with_the_original,
+        Mutant::KeepSupersededReplies => twins::an_acknowledgement_is_forgotten_once_its_process_is_known_to_be_superseded,
+        Mutant::RestartsAcquit | Mutant::ManyRestartsAcquit => twins::no_number_of_restarts_acquits_an_original,
+        Mutant::LeaseLastsWhileRunning => twins::an_original_that_was_paused_counts_as_rebooted,
+        Mutant::HungLogRenewsLease => twins::an_original_whose_disk_wakes_counts_as_rebooted,
+        Mutant::SilenceRenewsLease => twins::an_original_that_was_cut_off_counts_as_rebooted,
+        Mutant::RestartRenewsLease => twins::an_original_that_restarts_while_it_is_cut_off_counts_as_rebooted,
         _ => return None,
     })
 }
