@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidemark_core::archive::{Manifest, ObjectId, Page, Span, decode_run};
-use tidemark_log::Entry;
+use tidemark_kv::link;
+use tidemark_log::{Entry, Index};
 
 use crate::bucket::Bucket;
 use crate::error::ArchiveError;
@@ -21,13 +23,16 @@ const LOOKS_MAX: usize = 3;
 const FIRST_TRIES_MAX: usize = 5;
 /// A restore or a base takes hours, and outlasts an outage of this length.
 const OUTAGE_MAX: Duration = Duration::from_mins(2);
+const LOST_NAMES_MAX: usize = 64;
 const OUTAGE_PAUSE: Duration = Duration::from_millis(500);
 
 /// An archive that can only be read.
 #[derive(Clone)]
 pub struct Archive {
-    pub(crate) bucket: Arc<Bucket>,
+    pub(crate) bucket: Bucket,
     pub(crate) seal: Arc<Seal>,
+    /// The first few objects that have proved to be missing or damaged. The store passes on only the words of an error.
+    lost_names: Arc<Mutex<Vec<String>>>,
 }
 
 impl Archive {
@@ -41,7 +46,21 @@ impl Archive {
         seal: Seal,
         threads: usize,
     ) -> Result<Self, ArchiveError> {
-        Ok(Self { bucket: Arc::new(Bucket::open(location, threads)?), seal: Arc::new(seal) })
+        let bucket = Bucket::open(location, threads)?;
+        Ok(Self { bucket, seal: Arc::new(seal), lost_names: Arc::default() })
+    }
+
+    /// The same archive, but all its requests go to the directory that its path leads to now.
+    pub(crate) fn pinned(&self) -> Result<Self, ArchiveError> {
+        Ok(Self { bucket: self.bucket.pinned()?, ..self.clone() })
+    }
+
+    /// Likewise, for creating the successor of a manifest. Only the first may create the directory.
+    pub(crate) fn pinned_after(&self, predecessor: &Manifest) -> Result<Self, ArchiveError> {
+        if predecessor.number == 0 {
+            self.bucket.create_directory()?;
+        }
+        self.pinned()
     }
 
     /// Whether a directory holds an archive, and not a plain backup.
@@ -49,49 +68,129 @@ impl Archive {
         directory.join(MANIFESTS).is_dir()
     }
 
-    /// The newest manifest.
+    /// The newest manifest, for a reader.
     pub fn manifest(&self) -> Result<Manifest, ArchiveError> {
         let is_passing = |it: &Result<_, _>| matches!(it, Err(ArchiveError::Unavailable(_)));
-        let mut tries = std::iter::repeat_with(|| self.newest(None)).take(FIRST_TRIES_MAX - 1);
-        let newest = tries.find(|it| !is_passing(it)).unwrap_or_else(|| self.newest(None))?;
-        newest.ok_or_else(|| {
-            ArchiveError::Refused("there is no archive: it has no manifest".to_owned())
-        })
+        let mut tries = std::iter::repeat_with(|| self.look(None)).take(FIRST_TRIES_MAX - 1);
+        let (newest, names) =
+            tries.find(|it| !is_passing(it)).unwrap_or_else(|| self.look(None))?;
+        let Some(mut newest) = newest else {
+            self.bucket.check_lists()?;
+            return Err(ArchiveError::Refused(
+                "there is no archive: it has no manifest".to_owned(),
+            ));
+        };
+        // A live archive always has the manifest before its newest.
+        if newest.number > 1 && !names.contains(&format::manifest_name(newest.number - 1)) {
+            self.add_later_runs(&mut newest)?;
+        }
+        Ok(newest)
     }
 
     /// The cluster that has written to it last, if any has.
     pub fn owner(&self) -> Result<Option<u64>, ArchiveError> {
-        Ok(self.newest(None)?.map(|it| it.cluster_id))
+        Ok(self.newest()?.map(|it| it.cluster_id))
     }
 
-    /// The newest manifest, if there is any. One that this process has just `created` need not be read, nor yet be listed.
-    pub(crate) fn newest(
+    /// Likewise, but it gives up after this `time`. A mount may hang for ever.
+    pub fn manifest_within(&self, time: Duration) -> Result<Manifest, ArchiveError> {
+        let (this, (sender, answer)) = (self.clone(), std::sync::mpsc::channel());
+        let looking = std::thread::Builder::new().name("archive-job".into());
+        let started = looking.spawn(move || sender.send(this.manifest()));
+        started
+            .map_err(|why| ArchiveError::Unavailable(format!("cannot start a thread: {why}")))?;
+        answer
+            .recv_timeout(time)
+            .map_err(|_| ArchiveError::Unavailable("it does not answer".to_owned()))?
+    }
+
+    /// The newest manifest, if there is any. It tries only once.
+    pub fn newest(&self) -> Result<Option<Manifest>, ArchiveError> {
+        self.look(None).map(|it| it.0)
+    }
+
+    /// Also returns the names that were listed. A manifest that this process has just `created` need not be read, if it is the newest there.
+    pub(crate) fn look(
         &self,
-        created: Option<Manifest>,
-    ) -> Result<Option<Manifest>, ArchiveError> {
-        let mut looks = 0;
+        mut created: Option<Manifest>,
+    ) -> Result<(Option<Manifest>, Vec<String>), ArchiveError> {
+        let (bucket, mut looks) = (self.bucket.pinned()?, 0);
         loop {
-            let names = self.bucket.first_names(MANIFESTS)?;
-            let listed = names.iter().filter_map(|it| format::number_of_manifest(it)).max();
-            let Some(number) =
-                listed.filter(|it| created.as_ref().is_none_or(|own| own.number < *it))
+            let names = bucket.first_names(MANIFESTS)?;
+            let Some(number) = names.iter().filter_map(|it| format::number_of_manifest(it)).max()
             else {
-                return Ok(created);
+                self.refuse_plain_backup()?;
+                return Ok((None, names));
             };
+            if let Some(own) = created.take_if(|it| it.number == number) {
+                return Ok((Some(own), names));
+            }
             looks += 1;
-            match self.bucket.get(&format::manifest_name(number)) {
+            match bucket.get(&format::manifest_name(number)) {
                 Err(ArchiveError::Missing(_)) if looks < LOOKS_MAX => {}
-                stored => return format::open_manifest(number, stored?, &self.seal).map(Some),
+                stored => {
+                    return Ok((Some(format::open_manifest(number, stored?, &self.seal)?), names));
+                }
             }
         }
     }
 
+    fn refuse_plain_backup(&self) -> Result<(), ArchiveError> {
+        if self.bucket.directory.is_some() && self.bucket.has(tidemark_store::Backup::LISTING)? {
+            return Err(ArchiveError::Refused(
+                "it is a plain backup, and cannot become an archive".to_owned(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether the store has just this manifest, or has none if its number is 0.
+    pub(crate) fn has_manifest(&self, manifest: &Manifest) -> Result<bool, ArchiveError> {
+        if manifest.number == 0 {
+            return Ok(self.newest()?.is_none());
+        }
+        match self.bucket.get(&format::manifest_name(manifest.number)) {
+            Err(ArchiveError::Missing(_)) => Ok(false),
+            stored => Ok(format::open_manifest(manifest.number, stored?, &self.seal)? == *manifest),
+        }
+    }
+
+    /// Returns false if its number exists.
+    pub(crate) fn create_manifest(&self, manifest: &Manifest) -> Result<bool, ArchiveError> {
+        let stored = format::seal_manifest(manifest, &self.seal);
+        self.bucket.create(&format::manifest_name(manifest.number), stored)
+    }
+
     pub(crate) fn object(&self, name: &str, id: ObjectId) -> Result<Bytes, ArchiveError> {
-        let plain = self.seal.decrypt(name, patiently(|| self.bucket.get(name))?)?;
-        let is_proved = ObjectId::new(id.born(), self.seal.hash(&plain)) == id;
-        is_proved
-            .then_some(plain)
-            .ok_or_else(|| ArchiveError::Damaged(name.to_owned(), "it fails its hash"))
+        let read = || {
+            let plain = self.seal.decrypt_object(name, patiently(|| self.bucket.get(name))?)?;
+            let is_proved = ObjectId::new(id.born(), self.seal.hash(&plain)) == id;
+            is_proved
+                .then_some(plain)
+                .ok_or_else(|| ArchiveError::Damaged(name.to_owned(), "it fails its hash"))
+        };
+        read().inspect_err(|why| {
+            let mut lost_names = self.lost_names.lock();
+            if why.is_loss() && lost_names.len() < LOST_NAMES_MAX {
+                lost_names.push(name.to_owned());
+            }
+        })
+    }
+
+    /// The objects that could not be read since the last call.
+    pub(crate) fn take_lost_names(&self) -> Vec<String> {
+        std::mem::take(&mut self.lost_names.lock())
+    }
+
+    /// The hash of an entry under `span`, unless its run is lost.
+    pub(crate) fn hash_of(&self, index: Index, span: &Span) -> Result<Option<u64>, ArchiveError> {
+        let run = self.walk(std::slice::from_ref(span), index..=index).next();
+        match run.map(|it| self.run(&it?)).transpose() {
+            Err(why) if why.is_loss() => Ok(None),
+            entries => {
+                Ok(entries?.iter().flatten().find(|it| it.index == index).map(link::hash_of))
+            }
+        }
     }
 
     pub(crate) fn run(&self, span: &Span) -> Result<Vec<Entry>, ArchiveError> {

@@ -7,20 +7,21 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_core::archive::{Base, ObjectId};
+use tidemark_core::archive::{Base, Flaw, ObjectId};
 use tidemark_kv::link;
 use tidemark_log::{Index, Position};
 use tidemark_store::{
-    Backup, Donors, FetchPlan, Objects, Run, Sink, StateReply, StateRequest, Store, StoreConfig,
-    StoreError, StoredBackup,
+    Backup, Donors, FetchPlan, Losses, Objects, Run, Sink, StateReply, StateRequest, Store,
+    StoreConfig, StoreError, StoredBackup,
 };
 
 use crate::archive::{Archive, patiently};
 use crate::error::ArchiveError;
 use crate::format::base_object_name;
-use crate::ledger::{Ledger, unix_millis};
+use crate::ledger::{Findings, Ledger, unix_millis};
 use crate::runs::AHEAD_BYTES_MAX;
 use crate::target::Target;
+use crate::writer::WriterConfig;
 
 /// How long a checkpoint may take to become durable on a majority.
 const TIDEMARK_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -51,6 +52,25 @@ impl Archive {
 
     pub(crate) fn objects_of_base(&self, id: ObjectId) -> Result<Vec<ObjectId>, ArchiveError> {
         Ok(self.stored(id)?.objects().iter().copied().map(ObjectId).collect())
+    }
+
+    /// Whether an object of a base can be read and proved.
+    pub(crate) fn is_sound(&self, id: ObjectId) -> Result<bool, ArchiveError> {
+        match self.object(&base_object_name(id), id) {
+            Err(why) if why.is_loss() => Ok(false),
+            read => read.map(|_| true),
+        }
+    }
+
+    /// The flaw of a base that lacks values, and the words for that.
+    pub(crate) fn lack_of_values(
+        &self,
+        stored: &StoredBackup,
+    ) -> Result<Option<(Flaw, String)>, ArchiveError> {
+        let read = |id: &[u8; 32]| self.object(&base_object_name(ObjectId(*id)), ObjectId(*id));
+        let (damage, fingerprint) = stored.damage(read)?;
+        let words = Losses { damage, ..Losses::default() }.of_values();
+        Ok(words.map(|it| (Flaw::LacksValues(fingerprint), format!("it lacks {it}"))))
     }
 
     /// Fetches the tables of the target's base into `work`, unless that base is the empty state. Its values stay here.
@@ -102,20 +122,21 @@ impl Archive {
 
 /// One try to add a base.
 pub(crate) struct BaseUpload {
-    pub archive: Archive,
-    pub ledger: Arc<dyn Ledger>,
+    archive: Archive,
+    ledger: Arc<dyn Ledger>,
     /// Holds the tables, and stands for the values. It is deleted before and after.
-    pub work: PathBuf,
-    pub born: u64,
-    pub is_cancelled: Arc<AtomicBool>,
+    work: PathBuf,
+    born: u64,
+    is_cancelled: Arc<AtomicBool>,
     /// The last checkpoint, and what the base would say of it.
-    pub checkpoint: Mutex<Option<Base>>,
-    pub sent: Mutex<Sent>,
+    checkpoint: Mutex<Option<Base>>,
+    losses: Mutex<Losses>,
+    sent: Mutex<Sent>,
 }
 
 /// How far a base has come.
 #[derive(Default)]
-pub(crate) struct Sent {
+struct Sent {
     bytes: u64,
     /// When that was last reported, and what it was then.
     reported: Option<(Instant, u64)>,
@@ -124,44 +145,68 @@ pub(crate) struct Sent {
 }
 
 impl BaseUpload {
-    /// Uploads what the `earlier` base lacks of a state that has applied `at_least`.
+    pub fn new(
+        (archive, ledger): (Archive, Arc<dyn Ledger>),
+        config: &WriterConfig,
+        born: u64,
+        is_cancelled: Arc<AtomicBool>,
+    ) -> Self {
+        let (work, checkpoint, losses, sent) =
+            (config.work.clone(), Mutex::default(), Mutex::default(), Mutex::default());
+        Self { archive, ledger, work, born, is_cancelled, checkpoint, losses, sent }
+    }
+
+    /// Uploads what the `earlier` base lacks of a state that has applied `at_least`. The `turn` chooses what is read again.
     pub fn run(
         self,
         at_least: Index,
-        earlier: Option<ObjectId>,
+        (earlier, turn): (Option<ObjectId>, u64),
         config: &StoreConfig,
     ) -> Result<Base, ArchiveError> {
-        let unusable = |why: &ArchiveError| tracing::warn!("the new base sends everything: {why}");
-        let earlier = match earlier.map(|id| self.archive.stored(id)) {
-            Some(Err(why @ ArchiveError::Unavailable(_))) => return Err(why),
-            earlier => earlier.and_then(|it| it.inspect_err(unusable).ok()),
-        };
-        // What the new base takes over must still be there.
-        let earlier = match earlier {
-            Some(earlier) => self
-                .archive
-                .check_has_objects(&earlier)?
-                .inspect_err(unusable)
-                .ok()
-                .map(|()| earlier),
-            None => None,
-        };
+        let goes_on = || self.check_may_go_on().map_err(ArchiveError::Refused);
+        let inheritance = self.archive.inheritance(earlier, turn, &goes_on)?;
         let (this, plan) = (Arc::new(self), FetchPlan { at_least, ..FetchPlan::default() });
         this.delete_work()?;
         let stored = this.resuming(|| {
             let (sink, config) = (this.clone(), config.clone());
-            Store::back_up_to(&*this, plan, sink, earlier.as_ref(), &this.work, config)
+            Store::back_up_to(&*this, plan, sink, inheritance.base.as_ref(), &this.work, config)
         });
         let (deleted, stored) = (this.delete_work(), stored?);
         let base = this.checkpoint.lock().expect("a backup has a checkpoint");
         assert_eq!(base.index, stored.listing().progress.position.index);
-        this.archive.check_has_objects(&stored)??;
-        let object = this.put(stored.encode().into()).map_err(ArchiveError::Unavailable)?;
+        let object = this.put_list(&stored)?;
+        this.ledger.note_findings(Findings {
+            losses: this.losses.lock().clone(),
+            unread_bytes: inheritance.unread_bytes(&stored),
+            lost_objects: inheritance.lost.iter().copied().map(base_object_name).collect(),
+        });
         deleted.map(|()| Base {
             bytes: stored.listing().bytes(),
             object: Some(ObjectId(object)),
             ..base
         })
+    }
+
+    /// Stores the list of a base, where all of its objects are. So a store that has the list has had the whole base.
+    fn put_list(&self, stored: &StoredBackup) -> Result<[u8; 32], ArchiveError> {
+        let archive = self.archive.pinned()?;
+        if let Some(lost) = archive.lost_objects(stored)?.first() {
+            return Err(ArchiveError::Missing(base_object_name(*lost)));
+        }
+        self.put_in(&archive, stored.encode().into())
+    }
+
+    fn put_in(&self, archive: &Archive, bytes: Bytes) -> Result<[u8; 32], ArchiveError> {
+        let has_checkpoint = self.checkpoint.lock().is_some();
+        self.ledger.note_base_upload(bytes.len(), has_checkpoint);
+        let id = ObjectId::new(self.born, archive.seal.hash(&bytes));
+        let (len, stored) = (bytes.len() as u64, archive.seal.encrypt(bytes));
+        patiently(|| {
+            self.check_may_go_on().map_err(ArchiveError::Refused)?;
+            crate::ledger::put(archive, &*self.ledger, &base_object_name(id), stored.clone())
+        })?;
+        self.sent.lock().bytes += len;
+        Ok(id.0)
     }
 
     /// Repeats an `upload` that fails, which then keeps the values that it has sent.
@@ -230,33 +275,6 @@ impl BaseUpload {
     }
 }
 
-impl Archive {
-    /// The outer error says that the store does not answer, and the inner one names an object that `stored` needs.
-    ///
-    /// A bucket's own rule deletes objects after 30 days. If each base took them over from the one before, none would ever be whole again.
-    /// Nor is one whole if the store loses an object while it is under way.
-    fn check_has_objects(
-        &self,
-        stored: &StoredBackup,
-    ) -> Result<Result<(), ArchiveError>, ArchiveError> {
-        let mut names: Vec<_> =
-            stored.objects().iter().map(|it| base_object_name(ObjectId(*it))).collect();
-        names.sort_unstable();
-        let folder_of = |name: &str| name.rsplit_once('/').unwrap_or_default().0.to_owned();
-        for wanted in names.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
-            let mut found = patiently(|| self.bucket.names(&folder_of(&wanted[0])))?;
-            found.sort_unstable();
-            // A listing may lack what has just been sent.
-            for unlisted in wanted.iter().filter(|it| found.binary_search(it).is_err()) {
-                if !patiently(|| self.bucket.has(unlisted))? {
-                    return Ok(Err(ArchiveError::Missing(unlisted.clone())));
-                }
-            }
-        }
-        Ok(Ok(()))
-    }
-}
-
 impl Donors for BaseUpload {
     fn ask(&self, donor: usize, request: &StateRequest) -> Result<StateReply, String> {
         // A checkpoint that is not released keeps the node's garbage for a minute.
@@ -303,16 +321,10 @@ impl Objects for BaseUpload {
 
 impl Sink for BaseUpload {
     fn put(&self, bytes: Bytes) -> Result<[u8; 32], String> {
-        let has_checkpoint = self.checkpoint.lock().is_some();
-        self.ledger.note_base_upload(bytes.len(), has_checkpoint);
-        let id = ObjectId::new(self.born, self.archive.seal.hash(&bytes));
-        let (len, stored) = (bytes.len() as u64, self.archive.seal.encrypt(bytes));
-        let put = || {
-            self.check_may_go_on().map_err(ArchiveError::Refused)?;
-            crate::ledger::put(&self.archive, &*self.ledger, &base_object_name(id), stored.clone())
-        };
-        patiently(put).map_err(|why| why.to_string())?;
-        self.sent.lock().bytes += len;
-        Ok(id.0)
+        self.put_in(&self.archive, bytes).map_err(|why| why.to_string())
+    }
+
+    fn note_losses(&self, losses: Losses) {
+        *self.losses.lock() = losses;
     }
 }

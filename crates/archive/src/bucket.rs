@@ -3,75 +3,88 @@
 //! | What the archive assumes | In a directory | In S3 |
 //! |---|---|---|
 //! | An object appears whole or not at all, and is durable once its put has returned | A rename, between fsyncs | Any put |
-//! | Of two creates of one name, at most one takes effect | A hard link | `If-None-Match: *`, which [`Bucket::check_creates`] tests |
-//! | A listing of up to 1,000 names has the newest manifest, or one of the 32 before it | | One request |
+//! | Of two creates of one name, at most one takes effect | A hard link | `If-None-Match: *`, which [`Bucket::check_store`] tests |
+//! | A listing of up to 1,000 names has the newest manifest, or one of the 32 before it | | One request, and that test too |
 
 use std::error::Error;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
 use object_store::path::Path as Name;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::directory::Directory;
 use crate::error::ArchiveError;
 use crate::location::Location;
 
-/// The library repeats a failed request this often, within this time. Longer outages are its callers' to wait for.
-const RETRIES_MAX: usize = 4;
-const RETRY_TIME_MAX: Duration = Duration::from_secs(10);
 /// What S3 lists in one reply.
 const LISTED_MAX: usize = 1000;
 /// No object comes near this, so one that is larger is not read.
 const OBJECT_BYTES_MAX: u64 = 1 << 30;
 const PROBE: &str = "probe";
+const UNLISTED: &str = "the store has objects here that its listings do not show, so no archive could be found in it. \
+    AWS_ENDPOINT_URL must not have the bucket's name in it. If it had, any earlier objects lie under s3://BUCKET/BUCKET/PREFIX";
 
+/// How long a listing may take to show a new object.
+const LISTING_DELAY_MAX: Duration = Duration::from_secs(3);
+const LISTING_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
 pub(crate) struct Bucket {
-    store: Box<dyn ObjectStore>,
+    /// Without it, each request goes wherever the path of the directory leads at that moment.
+    store: Option<Arc<Store>>,
     /// Its path, if it is a directory.
     pub directory: Option<PathBuf>,
-    /// It is there until the drop.
-    runtime: Option<Runtime>,
+    threads: Arc<Threads>,
+}
+
+enum Store {
+    S3(Box<dyn ObjectStore>),
+    Directory(Directory),
+    /// The directory does not exist, so it reads as this empty store.
+    Absent(InMemory),
+}
+
+impl Store {
+    fn objects(&self) -> &dyn ObjectStore {
+        match self {
+            Self::S3(it) => it,
+            Self::Directory(it) => &it.store,
+            Self::Absent(it) => it,
+        }
+    }
+}
+
+/// The runtime is there until the drop.
+struct Threads(Option<Runtime>);
+
+impl Drop for Threads {
+    /// A directory may hang.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 impl Bucket {
-    /// It makes no request, and creates nothing. Its `threads` carry the bytes to and from S3.
+    /// It makes no request, and does not touch a directory, which may hang. Its `threads` carry the bytes to and from S3.
     pub fn open(location: &Location, threads: usize) -> Result<Self, ArchiveError> {
         let refused = |why: &dyn Error| {
             ArchiveError::Refused(format!("cannot use {location}: {}", explain(why)))
         };
-        let (store, directory): (Box<dyn ObjectStore>, _) = match location {
+        let (store, directory) = match location {
             Location::Directory(path) => {
-                let path = resolve(path).map_err(|why| refused(&why))?;
-                let prefix = Name::from_absolute_path(&path).map_err(|why| refused(&why))?;
-                let files = LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true);
-                (Box::new(PrefixStore::new(files, prefix)), Some(path))
+                (None, Some(std::path::absolute(path).map_err(|why| refused(&why))?))
             }
             Location::S3 { bucket, prefix } => {
-                // It fails only if it has been done already.
-                #[allow(deprecated, reason = "it is the provider that the server has")]
-                let _ = rustls::crypto::ring::default_provider().install_default();
-                let retry = RetryConfig {
-                    max_retries: RETRIES_MAX,
-                    retry_timeout: RETRY_TIME_MAX,
-                    ..RetryConfig::default()
-                };
-                let mut builder =
-                    AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-                // As with Amazon's own tools, an endpoint that begins with `http://` is enough.
-                if std::env::var_os("AWS_ALLOW_HTTP").is_none() {
-                    builder = builder.with_allow_http(true);
-                }
-                check_variables()?;
-                let (s3, prefix) =
-                    (builder.build().map_err(|why| refused(&why))?, Name::parse(prefix));
-                (Box::new(PrefixStore::new(s3, prefix.map_err(|why| refused(&why))?)), None)
+                let s3 = crate::s3::client(bucket)?.map_err(|why| refused(&why))?;
+                let prefix = Name::parse(prefix).map_err(|why| refused(&why))?;
+                (Some(Arc::new(Store::S3(Box::new(PrefixStore::new(s3, prefix))))), None)
             }
         };
         // Tokio panics if it is refused a thread.
@@ -81,162 +94,171 @@ impl Bucket {
             .thread_name("archive-io")
             .enable_all()
             .build();
-        Ok(Self { store, directory, runtime: Some(runtime.map_err(|why| refused(&why))?) })
+        let threads = Arc::new(Threads(Some(runtime.map_err(|why| refused(&why))?)));
+        Ok(Self { store, directory, threads })
+    }
+
+    /// One whose requests all go to the directory that the path leads to now.
+    pub fn pinned(&self) -> Result<Self, ArchiveError> {
+        Ok(Self { store: Some(self.store()?), ..self.clone() })
+    }
+
+    /// Creates its directory, if it is one.
+    pub fn create_directory(&self) -> Result<(), ArchiveError> {
+        let Some(path) = &self.directory else { return Ok(()) };
+        let failed = |why| ArchiveError::Unavailable(format!("cannot write its directory: {why}"));
+        Directory::create(path).map_err(failed)
+    }
+
+    fn store(&self) -> Result<Arc<Store>, ArchiveError> {
+        if let Some(store) = &self.store {
+            return Ok(store.clone());
+        }
+        let opened = Directory::open(self.directory.as_ref().expect("a bucket has its store"));
+        let failed = |why| ArchiveError::Unavailable(format!("cannot read its directory: {why}"));
+        let absent = || Store::Absent(InMemory::new());
+        Ok(Arc::new(opened.map_err(failed)?.map_or_else(absent, Store::Directory)))
     }
 
     pub fn runtime(&self) -> &Runtime {
-        self.runtime.as_ref().expect("only the drop takes it")
+        self.threads.0.as_ref().expect("only the drop takes it")
+    }
+
+    /// Waits for a request. Its directory stays open until then.
+    fn request<T>(
+        &self,
+        request: impl AsyncFnOnce(&dyn ObjectStore) -> T,
+    ) -> Result<T, ArchiveError> {
+        let store = self.store()?;
+        Ok(self.runtime().block_on(request(store.objects())))
     }
 
     pub fn get(&self, name: &str) -> Result<Bytes, ArchiveError> {
-        let found = self.runtime().block_on(self.store.get(&name.into()));
-        let found = found.map_err(|error| match error {
-            object_store::Error::NotFound { .. } => ArchiveError::Missing(name.to_owned()),
-            error => failed("read", name, &error),
-        })?;
-        if found.meta.size > OBJECT_BYTES_MAX {
-            return Err(ArchiveError::Damaged(name.to_owned(), "it is far too large"));
-        }
-        self.runtime().block_on(found.bytes()).map_err(|error| failed("read", name, &error))
+        self.request(async |store| {
+            let found = store.get(&name.into()).await.map_err(|error| match error {
+                object_store::Error::NotFound { .. } => ArchiveError::Missing(name.to_owned()),
+                error => self.failed("read", name, &error),
+            })?;
+            if found.meta.size > OBJECT_BYTES_MAX {
+                return Err(ArchiveError::Damaged(name.to_owned(), "it is far too large"));
+            }
+            found.bytes().await.map_err(|error| self.failed("read", name, &error))
+        })?
     }
 
     pub fn has(&self, name: &str) -> Result<bool, ArchiveError> {
-        match self.runtime().block_on(self.store.head(&name.into())) {
+        match self.request(async |store| store.head(&name.into()).await)? {
             Ok(_) => Ok(true),
             Err(object_store::Error::NotFound { .. }) => Ok(false),
-            Err(error) => Err(failed("read", name, &error)),
+            Err(error) => Err(self.failed("read", name, &error)),
         }
     }
 
     /// Some of the names in a folder. They are all, or in S3 the first 1,000.
     pub fn first_names(&self, folder: &str) -> Result<Vec<String>, ArchiveError> {
-        let count = if self.directory.is_some() { usize::MAX } else { LISTED_MAX };
-        self.collect(folder, self.listing(folder).take(count).boxed())
+        self.listing(folder, if self.directory.is_some() { usize::MAX } else { LISTED_MAX })
     }
 
     pub fn names(&self, folder: &str) -> Result<Vec<String>, ArchiveError> {
-        self.collect(folder, self.listing(folder))
+        self.listing(folder, usize::MAX)
     }
 
-    fn listing(&self, folder: &str) -> BoxStream<'static, object_store::Result<String>> {
-        self.store.list(Some(&folder.into())).map_ok(|it| it.location.to_string()).boxed()
-    }
-
-    fn collect(
-        &self,
-        folder: &str,
-        names: BoxStream<'_, object_store::Result<String>>,
-    ) -> Result<Vec<String>, ArchiveError> {
-        self.runtime().block_on(names.try_collect()).map_err(|error| failed("list", folder, &error))
+    fn listing(&self, folder: &str, count_max: usize) -> Result<Vec<String>, ArchiveError> {
+        let listed = self.request(async |store| {
+            let names = store.list(Some(&folder.into())).map_ok(|it| it.location.to_string());
+            names.take(count_max).try_collect().await
+        });
+        listed?.map_err(|error| self.failed("list", folder, &error))
     }
 
     /// The folders in a folder, in order.
     pub fn folders(&self, folder: &str) -> Result<Vec<String>, ArchiveError> {
-        let listed = self.runtime().block_on(self.store.list_with_delimiter(Some(&folder.into())));
-        let listed = listed.map_err(|error| failed("list", folder, &error))?;
+        let listed = self.request(async |it| it.list_with_delimiter(Some(&folder.into())).await)?;
+        let listed = listed.map_err(|error| self.failed("list", folder, &error))?;
         let mut folders: Vec<_> = listed.common_prefixes.iter().map(Name::to_string).collect();
         folders.sort();
         Ok(folders)
     }
 
     pub fn put(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
-        let put = self.runtime().block_on(self.store.put(&name.into(), bytes.into()));
-        put.map(drop).map_err(|error| failed("write", name, &error))
+        self.write(name, bytes, PutMode::Overwrite).map(drop)
     }
 
     /// Returns false if the object exists. That may be the work of an earlier try of this very call.
     pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
-        match self.runtime().block_on(self.store.put_opts(
+        self.write(name, bytes, PutMode::Create)
+    }
+
+    fn write(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool, ArchiveError> {
+        let (store, is_create) = (self.store()?, mode == PutMode::Create);
+        if matches!(*store, Store::Absent(_)) {
+            return Err(ArchiveError::Unavailable(format!(
+                "cannot write {name}: the directory is gone"
+            )));
+        }
+        match self.runtime().block_on(store.objects().put_opts(
             &name.into(),
             bytes.into(),
-            PutMode::Create.into(),
+            mode.into(),
         )) {
             Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            Err(error) => Err(failed("write", name, &error)),
+            Err(object_store::Error::AlreadyExists { .. }) if is_create => Ok(false),
+            Err(error) => Err(self.failed("write", name, &error)),
         }
     }
 
-    /// Refuses a server that ignores the condition of a create. Two members could there replace each other's manifests.
-    pub fn check_creates(&self) -> Result<(), ArchiveError> {
-        let create = || {
-            self.create(
-                PROBE,
-                "This object tests whether the store honours If-None-Match.\n".into(),
-            )
-        };
-        if create()? && create()? {
-            let why = "this store ignores If-None-Match, so it cannot hold an archive: use a later version of it";
+    /// Refuses a server that ignores the condition of a create, where two members could replace each other's manifests.
+    /// Refuses one that does not list what it has, too.
+    pub fn check_store(&self) -> Result<(), ArchiveError> {
+        let probe = Bytes::from("This object tests whether the store honours If-None-Match.\n");
+        if self.create(PROBE, probe.clone())? && self.create(PROBE, probe.clone())? {
+            let why = if self.get(PROBE).is_ok_and(|it| it == probe) {
+                "this store ignores If-None-Match, so it cannot hold an archive: use a later version of it"
+            } else {
+                "this server does not keep what is put, so it is no S3 store: check AWS_ENDPOINT_URL"
+            };
             return Err(ArchiveError::Refused(why.to_owned()));
+        }
+        self.check_lists()
+    }
+
+    /// Fails if a writer has left its probe here, and no listing shows that. No manifest could then be found.
+    pub fn check_lists(&self) -> Result<(), ArchiveError> {
+        let began = Instant::now();
+        while self.directory.is_none() && self.has(PROBE)? {
+            let listed = self.request(async |store| store.list_with_delimiter(None).await)?;
+            let listed = listed.map_err(|error| self.failed("list", "the archive", &error))?;
+            if listed.objects.iter().any(|it| it.location.as_ref() == PROBE) {
+                break;
+            }
+            if began.elapsed() > LISTING_DELAY_MAX {
+                return Err(ArchiveError::Refused(UNLISTED.to_owned()));
+            }
+            std::thread::sleep(LISTING_PAUSE);
         }
         Ok(())
     }
 
     /// An object that is gone already is no failure.
     pub fn delete(&self, names: Vec<String>) -> Result<(), ArchiveError> {
-        let deleted = self.store.delete_stream(stream::iter(names).map(|it| Ok(it.into())).boxed());
-        let mut failures = deleted
-            .filter_map(async |it| {
-                it.err().filter(|it| !matches!(it, object_store::Error::NotFound { .. }))
-            })
-            .boxed();
-        self.runtime()
-            .block_on(failures.next())
-            .map_or(Ok(()), |error| Err(failed("delete", "old objects", &error)))
+        let failure = self.request(async |store| {
+            let deleted = store.delete_stream(stream::iter(names).map(|it| Ok(it.into())).boxed());
+            let is_failure = |it: &_| !matches!(it, object_store::Error::NotFound { .. });
+            deleted.filter_map(async |it| it.err().filter(is_failure)).boxed().next().await
+        });
+        failure?.map_or(Ok(()), |error| Err(self.failed("delete", "old objects", &error)))
     }
-}
 
-impl Drop for Bucket {
-    /// A directory may hang.
-    fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
-    }
-}
-
-/// The whole path of a directory that may not exist yet, without links or `..`.
-fn resolve(path: &Path) -> std::io::Result<PathBuf> {
-    let path = std::path::absolute(path)?;
-    let resolved = |it: &Path| {
-        Some(it.canonicalize().ok()?.iter().chain(path.strip_prefix(it).ok()?).collect())
-    };
-    Ok(path.ancestors().find_map(resolved).unwrap_or_else(|| path.clone()))
-}
-
-/// The library would panic at its first request to an address without a scheme, or with a line's end in a header.
-fn check_variables() -> Result<(), ArchiveError> {
-    for variable in [
-        "AWS_ACCESS_KEY_ID",
-        "AWS_SECRET_ACCESS_KEY",
-        "AWS_SESSION_TOKEN",
-        "AWS_REGION",
-        "AWS_DEFAULT_REGION",
-    ] {
-        if std::env::var(variable).is_ok_and(|it| !it.chars().all(|it| it.is_ascii_graphic())) {
-            return Err(ArchiveError::Refused(format!(
-                "{variable} has a space, a line's end or the like"
-            )));
+    fn failed(&self, verb: &str, name: &str, error: &object_store::Error) -> ArchiveError {
+        // The library names a directory's files by the path of its handle, which would mean nothing to the reader.
+        let cause = std::iter::successors(Some(error as &dyn Error), |it| (*it).source()).last();
+        let cause = cause.filter(|_| self.directory.is_some()).unwrap_or(error);
+        let why = format!("cannot {verb} {name}: {}", explain(cause));
+        match error {
+            object_store::Error::PermissionDenied { .. }
+            | object_store::Error::Unauthenticated { .. } => ArchiveError::Refused(why),
+            _ => ArchiveError::Unavailable(why),
         }
-    }
-    for variable in ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"] {
-        let is_url = |text: &str| {
-            reqwest::Url::parse(text).is_ok_and(|it| ["http", "https"].contains(&it.scheme()))
-                && text.chars().all(|it| it.is_ascii_graphic() && it != '@')
-        };
-        if std::env::var(variable).is_ok_and(|it| !is_url(&it)) {
-            return Err(ArchiveError::Refused(format!(
-                "{variable} must be a URL, such as https://HOST:PORT"
-            )));
-        }
-    }
-    Ok(())
-}
-
-fn failed(verb: &str, name: &str, error: &object_store::Error) -> ArchiveError {
-    let why = format!("cannot {verb} {name}: {}", explain(error));
-    match error {
-        object_store::Error::PermissionDenied { .. }
-        | object_store::Error::Unauthenticated { .. } => ArchiveError::Refused(why),
-        _ => ArchiveError::Unavailable(why),
     }
 }
 

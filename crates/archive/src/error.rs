@@ -17,6 +17,13 @@ pub enum ArchiveError {
     Refused(String),
 }
 
+impl ArchiveError {
+    /// Whether the store has answered, and has shown that it cannot give an object.
+    pub(crate) fn is_loss(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged(..))
+    }
+}
+
 impl From<tidemark_store::StoreError> for ArchiveError {
     fn from(error: tidemark_store::StoreError) -> Self {
         Self::Refused(error.to_string())

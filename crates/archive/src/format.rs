@@ -2,13 +2,17 @@
 //!
 //! ```text
 //! manifests/<2^64 - 1 - number>              "TDMKarch" version body hash      S3 lists the newest first
+//! manifests/-turn-<random>                   empty: a process asks the others to let it create one
 //! runs/<born / 4096>/<first>-<last>-<id>     a run, or a page if the name ends in .page
 //! bases/<born>/<id>                          a base's list of objects, and those objects
+//! bases/<born>/<id>.damaged                  empty: a later base has found that object damaged
 //! ```
 //!
 //! `version` has 4 little-endian bytes. [`tidemark_core::archive`] encodes the `body`, the runs and the pages.
 
 use std::fmt::Write;
+use std::hash::{BuildHasher, RandomState};
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -22,9 +26,13 @@ use crate::seal::Seal;
 pub(crate) const MANIFESTS: &str = "manifests";
 pub(crate) const RUNS: &str = "runs";
 pub(crate) const BASES: &str = "bases";
+pub(crate) const PAGE: &str = ".page";
+pub(crate) const DAMAGED: &str = ".damaged";
+/// It is listed before any manifest.
+const TURN: &str = "manifests/-turn-";
 pub(crate) const MAGIC: &[u8] = b"TDMKarch";
 /// The runs of so many manifests share a folder, which is about a quarter of an hour's.
-const MANIFESTS_PER_FOLDER: u64 = 4096;
+pub(crate) const MANIFESTS_PER_FOLDER: u64 = 4096;
 
 pub(crate) fn manifest_name(number: u64) -> String {
     format!("{MANIFESTS}/{:020}", u64::MAX - number)
@@ -35,22 +43,30 @@ pub(crate) fn number_of_manifest(name: &str) -> Option<u64> {
     (manifest_name(number) == name).then_some(number)
 }
 
-pub(crate) fn span_name(span: &Span) -> String {
-    let (folder, suffix) =
-        (span.object.born() / MANIFESTS_PER_FOLDER, if span.depth > 0 { ".page" } else { "" });
-    format!(
-        "{RUNS}/{folder:010}/{}-{}-{}{suffix}",
-        span.first.0,
-        span.last.index.0,
-        hex(span.object)
-    )
+pub(crate) fn request_for_turn() -> String {
+    format!("{TURN}{:016x}", RandomState::new().hash_one(0))
 }
 
-/// The last entry of the run or the page with this name. Nothing that has another form of name is ever deleted.
-pub(crate) fn last_of_span(name: &str) -> Option<Index> {
-    let mut parts = name.rsplit('/').next()?.trim_end_matches(".page").split('-');
-    let (last, id) = (parts.nth(1)?.parse().ok()?, parts.next()?);
-    from_hex(id).map(|_| Index(last))
+pub(crate) fn is_request_for_turn(name: &str) -> bool {
+    name.starts_with(TURN)
+}
+
+pub(crate) fn folder_of_runs(born: u64) -> String {
+    format!("{RUNS}/{:010}", born / MANIFESTS_PER_FOLDER)
+}
+
+pub(crate) fn span_name(span: &Span) -> String {
+    let (folder, suffix) =
+        (folder_of_runs(span.object.born()), if span.depth > 0 { PAGE } else { "" });
+    format!("{folder}/{}-{}-{}{suffix}", span.first.0, span.last.index.0, hex(span.object))
+}
+
+/// The entries and the id of the run or the page with this name. Nothing that has another form of name is ever deleted.
+pub(crate) fn span_of(name: &str) -> Option<(RangeInclusive<Index>, ObjectId)> {
+    let mut parts = name.rsplit('/').next()?.trim_end_matches(PAGE).split('-');
+    let mut index =
+        || parts.next()?.parse().ok().filter(|it| (1..u64::MAX).contains(it)).map(Index);
+    Some((index()?..=index()?, from_hex(parts.next()?)?))
 }
 
 pub(crate) fn base_object_name(id: ObjectId) -> String {

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use tidemark_core::archive::{Claim, Standing};
+use tidemark_core::archive::{Claim, Standing, Trail};
 use tidemark_log::{Entry, Index};
-use tidemark_store::Donors;
+use tidemark_store::{Donors, Losses};
 
 use crate::archive::Archive;
 use crate::error::ArchiveError;
@@ -20,6 +20,16 @@ pub trait Ledger: Donors + Send {
     /// Its cluster's claim to an earlier cluster's archive. A backup makes none.
     fn claim(&self) -> Option<Claim> {
         None
+    }
+
+    /// What earlier processes of the node have kept of its history.
+    fn trail(&self) -> Trail {
+        Trail::default()
+    }
+
+    /// How far its time of day is ahead of this machine's, in milliseconds.
+    fn clock_ahead(&self) -> i64 {
+        0
     }
 
     /// The first of these committed entries, and as many more as fit into `bytes_max`. There is none if the log has dropped the first.
@@ -36,6 +46,20 @@ pub trait Ledger: Donors + Send {
 
     /// Is told before each object of a base is sent, and may wait. After the checkpoint, most are tables.
     fn note_base_upload(&self, _bytes: usize, _is_after_checkpoint: bool) {}
+
+    /// Is told once a base has been uploaded.
+    fn note_findings(&self, _findings: Findings) {}
+}
+
+/// What the taker of a base has learnt on the way.
+#[derive(Clone, Debug, Default)]
+pub struct Findings {
+    /// What the cluster could not give it.
+    pub losses: Losses,
+    /// The objects of the last base that were missing or damaged. What they held has been sent again.
+    pub lost_objects: Vec<String>,
+    /// The size of the last base's objects that it has taken over without reading them.
+    pub unread_bytes: u64,
 }
 
 /// This machine's time of day, in milliseconds since 1970.

@@ -5,27 +5,35 @@
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | `writer`, `sweep`, `ledger` | Carry out the actions of an archiver, with the entries and the state of a node. Nothing else here can change an archive |
-//! | `archive`, `runs`, `target`, `verify` | Find a revision or a time, and read the objects that lead to it |
+//! | `writer`, `jobs`, `sweep`, `ledger` | Carry out the actions of an archiver, with the entries and the state of a node. Nothing else here can change an archive |
+//! | `archive`, `runs`, `target`, `fallback`, `copies` | Find a revision or a time, and read the objects that lead to it |
+//! | `survey`, `verify` | Find the objects that are missing, and those that are damaged too |
 //! | `later_logins` | Finds the changes of users that a restore would undo |
-//! | `base` | Lends the objects to the store, which cuts a state into them and puts it together again |
+//! | `base`, `inheritance` | Lends the objects to the store, which cuts a state into them and puts it together again |
 //! | `snapshot` | Puts those objects into one file instead, for `etcdctl snapshot save` |
 //! | `format` | The names and the bytes of the objects |
 //! | `seal` | Hashes and encryption |
-//! | `bucket`, `location` | The directory or the bucket |
+//! | `bucket`, `directory`, `s3`, `location` | The directory or the bucket |
 
 mod archive;
 mod base;
 mod bucket;
+mod copies;
+mod directory;
 mod error;
+mod fallback;
 mod format;
+mod inheritance;
+mod jobs;
 mod later_logins;
 mod ledger;
 mod location;
 mod promotion;
 mod runs;
+mod s3;
 mod seal;
 pub mod snapshot;
+mod survey;
 mod sweep;
 mod target;
 #[cfg(test)]
@@ -36,8 +44,9 @@ mod writer;
 pub use self::archive::Archive;
 pub use self::error::ArchiveError;
 pub use self::later_logins::LaterLogins;
-pub use self::ledger::{Ledger, unix_millis};
+pub use self::ledger::{Findings, Ledger, unix_millis};
 pub use self::location::Location;
 pub use self::seal::Seal;
+pub use self::survey::Survey;
 pub use self::target::{Target, Until, time_of};
 pub use self::writer::{Writer, WriterConfig};

@@ -19,7 +19,7 @@ fn name_of(predecessor: u64, number: usize) -> String {
 
 impl ArchiveAccess for Archive {
     fn manifest(&self) -> Result<Option<Manifest>, String> {
-        self.newest(None).map_err(|why| why.to_string())
+        self.newest().map_err(|why| why.to_string())
     }
 
     fn reservation(&self, predecessor: u64, number: usize) -> Result<Option<Pledge>, String> {
@@ -37,8 +37,14 @@ impl ArchiveAccess for Archive {
     fn reserve(&self, number: usize, pledge: &Pledge) -> Result<(), String> {
         let json = serde_json::to_vec(pledge).expect("it has a JSON form");
         let stored = self.seal.encrypt([&self.seal.hash(&json)[..], &json].concat().into());
-        let create = |()| self.bucket.create(&name_of(pledge.predecessor, number), stored);
-        self.bucket.check_creates().and_then(create).map(drop).map_err(|why| why.to_string())
+        let reserve = || {
+            // A mount may have gone since the manifest was read, and no rival would see the folder beneath.
+            let archive = self.pinned()?;
+            archive.newest()?.ok_or_else(|| ArchiveError::Refused("it has vanished".to_owned()))?;
+            archive.bucket.check_store()?;
+            archive.bucket.create(&name_of(pledge.predecessor, number), stored)
+        };
+        reserve().map(drop).map_err(|why| why.to_string())
     }
 
     fn entries(&self, manifest: &Manifest, after: Index) -> Result<Vec<Entry>, String> {

@@ -56,7 +56,7 @@ impl Archive {
         })
     }
 
-    /// Does `read` for each of `items`, which come with their sizes, on many threads. The results keep their order.
+    /// Does `read` for each of `items`, which come with their sizes, on many threads. The first begin at once, and the results keep their order.
     pub(crate) fn in_order<
         T: Send + 'static,
         R: Send + 'static,
@@ -68,19 +68,24 @@ impl Archive {
     ) -> impl Iterator<Item = R> + Send + use<T, R, I> {
         let (archive, mut items) = (self.clone(), items.fuse());
         let (mut ahead, mut ahead_bytes) = (VecDeque::new(), 0);
-        std::iter::from_fn(move || {
-            let runtime = archive.bucket.runtime();
+        let reader = self.clone();
+        let mut fill = move |ahead: &mut VecDeque<_>, ahead_bytes: &mut u64| {
             while ahead.len() < AHEAD_MAX
-                && ahead_bytes < ahead_bytes_max
+                && *ahead_bytes < ahead_bytes_max
                 && let Some((bytes, item)) = items.next()
             {
-                let archive = archive.clone();
-                ahead.push_back((bytes, runtime.spawn_blocking(move || read(&archive, item))));
-                ahead_bytes += bytes;
+                let archive = reader.clone();
+                let reading = reader.bucket.runtime().spawn_blocking(move || read(&archive, item));
+                ahead.push_back((bytes, reading));
+                *ahead_bytes += bytes;
             }
+        };
+        fill(&mut ahead, &mut ahead_bytes);
+        std::iter::from_fn(move || {
+            fill(&mut ahead, &mut ahead_bytes);
             let (bytes, reading) = ahead.pop_front()?;
             ahead_bytes -= bytes;
-            Some(runtime.block_on(reading).expect("no read panics"))
+            Some(archive.bucket.runtime().block_on(reading).expect("no read panics"))
         })
     }
 }

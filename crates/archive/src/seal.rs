@@ -123,6 +123,11 @@ impl Seal {
         }
     }
 
+    /// Likewise, for an object that a manifest names. The key has opened that manifest, so it is the right one.
+    pub(crate) fn decrypt_object(&self, name: &str, stored: Bytes) -> Result<Bytes, ArchiveError> {
+        self.decrypt(name, stored).map_err(|_| undecryptable(name))
+    }
+
     /// Refuses a manifest that needs a key which is not given, or the other way round.
     pub(crate) fn check_suits(
         &self,

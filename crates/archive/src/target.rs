@@ -16,6 +16,8 @@ use crate::error::ArchiveError;
 const MILLIS_MAX: u64 = 253_402_300_799_000;
 /// The clocks of a leader and of the taker of a base may differ by this much.
 const CLOCK_ERROR_MILLIS: u64 = 60_000;
+/// A time may lack the writes of so long before it.
+const GRAIN_MILLIS: u64 = 100;
 /// An error names so many of the stretches that can be restored.
 const NAMED_STRETCHES_MAX: usize = 4;
 
@@ -65,8 +67,24 @@ pub struct Target {
     pub base: Base,
     /// The last entry that it has applied.
     pub index: Index,
+    /// A time by which its base had been taken, in milliseconds since 1970. One fast clock does not put it into the future.
+    pub millis: u64,
+    /// What its base lacks, if [`Archive::build`] has found no whole one.
+    pub lack_of_values: Option<String>,
     /// The spans that follow the base.
     pub(crate) spans: Vec<Span>,
+}
+
+impl Target {
+    /// The best way to that entry, if the manifest has any.
+    pub(crate) fn of(manifest: &Manifest, index: Index) -> Option<Self> {
+        let base = *manifest.base_for(index).filter(|_| index.0 > 0)?;
+        let before = manifest.bases.iter().take_while(|it| **it != base).last();
+        let other_clock = manifest.last_mark().max(before.map(|it| it.millis));
+        let millis = other_clock.map_or(base.millis, |it| it.min(base.millis));
+        let spans = manifest.spans_after(&base).to_vec();
+        Some(Self { base, index, millis, lack_of_values: None, spans })
+    }
 }
 
 impl Archive {
@@ -87,10 +105,7 @@ impl Archive {
                 stretch.map(|it| self.index_at(manifest, it, millis)).transpose()?
             }
         };
-        let found =
-            index.filter(|it| it.0 > 0).and_then(|index| Some((index, *manifest.base_for(index)?)));
-        let (index, base) = found.ok_or_else(|| not_covered(until, &stretches))?;
-        Ok(Target { base, index, spans: manifest.spans_after(&base).to_vec() })
+        index.and_then(|it| Target::of(manifest, it)).ok_or_else(|| not_covered(until, &stretches))
     }
 
     /// The last entry that is known to have been committed by the time `millis`.
@@ -102,23 +117,31 @@ impl Archive {
     ) -> Result<Index, ArchiveError> {
         let mut mark = None;
         self.find_mark(&manifest.spans, stretch, millis, &mut mark)?;
-        let bases = manifest.bases.iter().filter(|it| it.millis <= millis).map(|it| it.index);
-        let bases = bases.filter(|it| *it == stretch.first || !manifest.has_entry(*it));
         // Before the first right mark, the nearest may be one of a wrong clock.
         mark.take_if(|it| it.millis.saturating_add(CLOCK_ERROR_MILLIS) < stretch.first_millis);
-        let known = bases.chain(mark.map(|it| Index(it.through)));
-        let known = known.filter(|it| (stretch.first..=stretch.last).contains(it));
-        let is_dated = |known| self.is_followed_by_marks(&manifest.spans, known, stretch.last);
-        let dated = known.max().map(|it| is_dated(it).map(|is| is.then_some(it))).transpose()?;
-        dated.flatten().ok_or_else(|| {
-            ArchiveError::Refused(format!(
-                "the archive does not cover {}: no leader with --archive had marked a write by then. Give a revision",
-                time_of(millis)
-            ))
+        let bases = manifest.bases.iter().map(|it| (it.index, it.millis));
+        let bases = bases.filter(|it| it.0 == stretch.first || !manifest.has_entry(it.0));
+        let dates = bases.chain(mark.map(|it| (Index(it.through), it.millis)));
+        let dates: Vec<_> =
+            dates.filter(|it| (stretch.first..=stretch.last).contains(&it.0)).collect();
+        let known = dates.iter().filter(|it| it.1 <= millis).map(|it| it.0).max();
+        let is_dated = |known| {
+            // Two backups have one sale between them, and nothing says when that was made.
+            let was_last = dates.iter().any(|it| it.0 == known && millis <= it.1 + GRAIN_MILLIS);
+            Ok(was_last || self.is_followed_by_marks(&manifest.spans, known, stretch.last)?)
+        };
+        let dated = known.map(|it| is_dated(it).map(|is| is.then_some(it)));
+        dated.transpose().map(Option::flatten).and_then(|dated: Option<Index>| {
+            dated.ok_or_else(|| {
+                ArchiveError::Refused(format!(
+                    "the archive does not cover {}: no leader with --archive was marking the writes then. Give a revision",
+                    time_of(millis)
+                ))
+            })
         })
     }
 
-    /// Whether each leader that wrote between `known` and the next mark has recorded times.
+    /// Whether the runs lead from `known` to a later mark, and each leader that wrote in between has recorded times.
     ///
     /// One without `--archive` leads for an hour. A time within that hour would give the ledger from before it.
     fn is_followed_by_marks(
@@ -128,11 +151,13 @@ impl Archive {
         last: Index,
     ) -> Result<bool, ArchiveError> {
         let (mut marked_term, mut unmarked_term) = (None, None);
+        let mut next = known + 1;
         for run in self.walk(spans, known + 1..=last) {
             for entry in self.run(&run?)?.iter().filter(|it| it.index > known) {
-                if unmarked_term.is_some_and(|it| it != entry.term) {
+                if entry.index != next || unmarked_term.is_some_and(|it| it != entry.term) {
                     return Ok(false);
                 }
+                next = entry.index + 1;
                 if let Some(mark) = MarkTime::of(entry) {
                     if mark.through > known.0 {
                         return Ok(true);
@@ -145,7 +170,7 @@ impl Archive {
                 }
             }
         }
-        Ok(true)
+        Ok(false)
     }
 
     /// Finds the mark whose time is nearest below `millis`.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use tidemark_core::archive::{Manifest, Span};
+use tidemark_core::archive::{Manifest, ObjectId, Span};
 use tidemark_kv::{has_corrupt_effects, link};
 use tidemark_log::{Entry, Index};
 
@@ -33,8 +33,20 @@ impl Archive {
         let mut sound = HashSet::new();
         for (base, id) in manifest.bases.iter().filter_map(|it| Some((it, it.object?))) {
             let what = format!("the base of revision {}", base.index.0);
-            let mut objects =
-                self.objects_of_base(id).or_else(|it| note(&what, it).map(|()| Vec::new()))?;
+            let stored = match self.stored(id) {
+                Ok(stored) => stored,
+                Err(error) => {
+                    note(&what, error)?;
+                    continue;
+                }
+            };
+            match self.lack_of_values(&stored) {
+                Ok(Some((_, why))) => note(&what, ArchiveError::Refused(why))?,
+                // A lost object is named below.
+                Err(why) if !why.is_loss() => note(&what, why)?,
+                _ => {}
+            }
+            let mut objects: Vec<_> = stored.objects().iter().copied().map(ObjectId).collect();
             objects.retain(|it| !sound.contains(it));
             let read = |archive: &Self, id| {
                 archive.object(&format::base_object_name(id), id).map(|it| (id, it.len()))
@@ -59,25 +71,6 @@ impl Archive {
             checked.or_else(|error| note("the entries", error))?;
         }
         Ok(())
-    }
-
-    /// Checks that the first objects which a restore of the present needs are still there. It takes a few requests.
-    ///
-    /// A bucket is emptied, or a mount goes away and leaves its empty folder. The writer puts its next manifest there, and
-    /// goes on from that. Every request succeeds, and nothing can be restored.
-    pub(crate) fn check_beginning(&self) -> Result<(), ArchiveError> {
-        let Some(manifest) = self.newest(None)? else { return Ok(()) };
-        let Some(base) = manifest.bases.iter().rfind(|it| it.takes_runs()) else { return Ok(()) };
-        let run = self.walk(manifest.spans_after(base), base.index + 1..=Index(u64::MAX)).next();
-        let has =
-            |name: String| self.bucket.has(&name)?.then_some(()).ok_or(ArchiveError::Missing(name));
-        let checked = base.object.map_or(Ok(()), |id| has(format::base_object_name(id)));
-        match checked.and_then(|()| run.map_or(Ok(()), |it| has(format::span_name(&it?)))) {
-            Err(why @ ArchiveError::Missing(_)) => Err(ArchiveError::Refused(format!(
-                "{why}, so the present cannot be restored. Add a base with `tidemark backup`"
-            ))),
-            checked => checked,
-        }
     }
 }
 

@@ -45,7 +45,20 @@ pub fn become_owner_of(data_dir: &Path) -> anyhow::Result<()> {
     if !rustix::process::geteuid().is_root() || is_served_by_root(data_dir) {
         return Ok(());
     }
-    errln!("Running as user {}, who owns {}.", owner.uid(), data_dir.display());
+    switch_to(&owner, data_dir)
+}
+
+/// Likewise for the user who writes an archive. The members could not read a manifest of root's, and would stop archiving.
+pub fn become_owner_of_archive(archive: &Path) -> anyhow::Result<()> {
+    let metadata = fs::metadata(archive.join("manifests")).or_else(|_| fs::metadata(archive));
+    match metadata.ok().filter(|it| it.uid() != 0 && rustix::process::geteuid().is_root()) {
+        Some(owner) => switch_to(&owner, archive),
+        None => Ok(()),
+    }
+}
+
+fn switch_to(owner: &Metadata, dir: &Path) -> anyhow::Result<()> {
+    errln!("Running as user {}, who owns {}.", owner.uid(), dir.display());
     let switch = || {
         let effective = thread::capabilities(None)?.permitted & CapabilitySet::DAC_READ_SEARCH;
         thread::set_keep_capabilities(true)?;
@@ -55,7 +68,7 @@ pub fn become_owner_of(data_dir: &Path) -> anyhow::Result<()> {
         let (permitted, inheritable) = (effective, CapabilitySet::empty());
         thread::set_capabilities(None, CapabilitySets { effective, permitted, inheritable })
     };
-    switch().context("cannot become the owner of the data directory")
+    switch().with_context(|| format!("cannot become the owner of {}", dir.display()))
 }
 
 /// The first user other than root who decides what a path into `data_dir` leads to.

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Mutex;
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use rustix::fs::{Access, access};
@@ -12,11 +13,12 @@ use tidemark_log::Index;
 use tidemark_offline::explain;
 use tidemark_offline::restore::{restore, restore_archive, restore_snapshot};
 use tidemark_server::config::{Config, Settings, default_runtime_dir};
+use tidemark_server::seed::clock;
 use tidemark_store::{Backup, Listing, StoreError};
 use tidemark_task::{errln, outln};
 
-use crate::archive::{Building, Source};
-use crate::backup::{LostRows, differing};
+use crate::archive::{Building, Source, tell_setback, warning_of_open_gap};
+use crate::backup::{differing, list_rows};
 use crate::progress::Progress;
 use crate::recover::NEXT_STEPS;
 
@@ -40,6 +42,12 @@ pub struct Args {
     /// With --until: go on although users were turned on, or root's password was changed, after that point
     #[arg(long, requires = "until")]
     earlier_logins: bool,
+    // Off by default, because a clock that is behind gives the new cluster revisions which an earlier
+    // recovery has used. It gains a restore from an archive that only fast clocks have dated. Give it
+    // when the restore asks for it. See journal/bugs/one-wrong-clock-dated-a-base.md.
+    /// This machine's clock is right, although the archive is dated over a day later
+    #[arg(long)]
+    trust_clock: bool,
     #[command(flatten, next_help_heading = "The settings that this member will be served with")]
     settings: Settings,
 }
@@ -60,7 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Location::Directory(path) if !Archive::is_in(path) => {
             from_backup(path, args.until, &config, &consent)?
         }
-        location => from_archive(location, args.until, &config, &consent)?,
+        location => from_archive(location, (args.until, args.trust_clock), &config, &consent)?,
     };
     outln!(
         "{} is a seed, and holds the ledger as of revision {revision}. {NEXT_STEPS}",
@@ -126,39 +134,49 @@ fn revision_of(listing: &Listing, until: Option<Until>) -> anyhow::Result<Index>
 
 fn from_archive(
     location: &Location,
-    until: Option<Until>,
+    (until, trusts_clock): (Option<Until>, bool),
     config: &Config,
     consent: &Consent,
 ) -> anyhow::Result<(Index, Quarantine)> {
     let source =
         Source { location: location.clone(), archive_key_file: config.archive_key_file.clone() };
     let (archive, manifest) = source.open().context("nothing has been changed")?;
-    let target = archive.target(&manifest, until).context("nothing has been changed")?;
-    errln!(
-        "restoring cluster {:x} to revision {}, from its base of revision {}",
-        manifest.cluster_id,
-        target.index.0,
-        target.base.index.0
-    );
-    if let Some(gap) =
-        manifest.gaps().last().filter(|it| until.is_none() && it.last_revision.is_none())
-    {
-        consent.warn(format!(
-            "the cluster went on beyond revision {}, but the archive has a gap there",
-            gap.first_revision - 1
-        ));
-    }
-    let (mut building, check) = (Building::start(&target), |base: &_| {
-        consent.check(base).map_err(|why| format!("{why:#}"))
+    archive.target(&manifest, until).context("nothing has been changed")?;
+    warning_of_open_gap(&manifest, until).into_iter().for_each(|it| consent.warn(it));
+    let check = |base: &_| consent.check(base).map_err(|why| format!("{why:#}"));
+    let warnings_before = consent.warnings.lock().expect("no thread has panicked").len();
+    let restored = archive.build((&manifest, until), &mut tell_setback, |target| {
+        if !trusts_clock {
+            clock::check_against_archive(target.millis, SystemTime::now())?;
+        }
+        // Those of a base that has failed no longer apply.
+        consent.warnings.lock().expect("no thread has panicked").truncate(warnings_before);
+        errln!(
+            "restoring cluster {:x} to revision {}, from its base of revision {}",
+            manifest.cluster_id,
+            target.index.0,
+            target.base.index.0
+        );
+        let mut building = Building::start(target);
+        let mut on_step = |step| building.show(step);
+        let check_users = |restored: &_| {
+            consent.check_logins(|| archive.later_logins(&manifest, target.index, restored))
+        };
+        let quarantine = restore_archive(
+            (&archive, location, target),
+            config,
+            &check,
+            &check_users,
+            &mut on_step,
+        )?;
+        if let Some(values) = &target.lack_of_values {
+            consent.warn(format!(
+                "no whole base leads to this revision. Of the one that does: {values}"
+            ));
+        }
+        anyhow::Ok((target.index, quarantine))
     });
-    let check_users = |restored: &_| {
-        consent.check_logins(|| archive.later_logins(&manifest, target.index, restored))
-    };
-    let quarantine =
-        restore_archive((&archive, location, &target), config, &check, &check_users, &mut |step| {
-            building.show(step);
-        });
-    Ok((target.index, quarantine.context("the archive cannot be restored")?))
+    restored.context("the archive cannot be restored")
 }
 
 /// What the operator has accepted, and what to remind them of at the end.
@@ -170,15 +188,15 @@ struct Consent {
 
 impl Consent {
     fn check(&self, backup: &Backup) -> anyhow::Result<()> {
-        let lost_rows = LostRows::of(backup).context("the backup cannot be restored")?;
-        let rows = lost_rows.list();
+        let losses = backup.losses().context("the backup cannot be restored")?;
+        let rows = list_rows(&losses);
         ensure!(
-            self.missing_spans == lost_rows.span_count(),
+            self.missing_spans == losses.spans.len(),
             "the backup lacks {}. Restore another backup, or accept that with --missing-spans {}",
             rows.as_deref().unwrap_or("no rows"),
-            lost_rows.span_count()
+            losses.spans.len()
         );
-        if let Some(warning) = backup.damage().warning() {
+        if let Some(warning) = losses.damage.warning() {
             self.warn(format!(
                 "when the backup was taken, {warning}. `tidemark verify` names the keys."
             ));

@@ -15,7 +15,7 @@ use tidemark_store::{
 };
 use tidemark_task::outln;
 
-use crate::backup::{LostRows, differing, list, work_dir};
+use crate::backup::{differing, list, list_rows, work_dir};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -193,7 +193,7 @@ fn check_backup(backup: &Backup) -> anyhow::Result<()> {
     let lost = crate::backup::verify(backup)?;
     let last = backup.listing().progress.position;
     let values = (!lost.is_empty()).then(|| list(&lost));
-    let rows = LostRows::of(backup)?.list();
+    let rows = list_rows(&backup.losses()?);
     let lacking: Vec<_> = values.into_iter().chain(rows).collect();
     let lacks = lacking.join(". It also lacks ");
     if differing::is_marked(backup.path())? {

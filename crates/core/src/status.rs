@@ -43,6 +43,8 @@ pub struct Status {
     /// Whether it has entered a later term than that.
     #[serde(skip)]
     pub is_saving_term: bool,
+    /// Its time of day, in milliseconds since 1970.
+    pub time_of_day_ms: u64,
     /// The oldest entry still in its log.
     pub first_index: u64,
     /// The last entry that its log has written, whether or not it has been synced.

@@ -87,7 +87,6 @@ pub fn restore_archive(
     check_users: &dyn Fn(&Policy) -> Result<(), String>,
     on_step: &mut (dyn FnMut(Step) + Send),
 ) -> Result<Quarantine, NodeError> {
-    clock::check_against_archive(target.base.millis, std::time::SystemTime::now())?;
     if let Location::Directory(path) = location {
         refuse_if_in_the_way(path, config)?;
     }

@@ -3,8 +3,11 @@
 //! It reads what a watcher and a backup could read, and nothing in the node waits for it. The log keeps no entry for its
 //! sake. So a store that is slow, down or full costs the archive, and never a write.
 
+use std::fs;
+use std::io::{self, Write};
 use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -12,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidemark_archive::{Ledger, Writer};
-use tidemark_core::archive::{Claim, Report, Standing};
+use tidemark_core::archive::{Claim, Report, Standing, Trail};
 use tidemark_core::status::Status;
 use tidemark_formats::ClusterVersion;
 use tidemark_log::{Entry, Error as LogError, Index, Reader};
@@ -31,6 +34,10 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// An alarm is logged when it begins, and then this often.
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 const NEEDS_UPGRADE: &str = "nothing is archived until you run `tidemark upgrade finish`";
+const HAS_DIED: &str =
+    "its thread has panicked, so this member archives nothing until it restarts: see the log";
+/// In the data directory, while the [`Trail`] has samples.
+const TRAIL_FILE: &str = "ARCHIVE-TRAIL";
 
 /// The parts of a node that its archive is written from.
 #[derive(Clone)]
@@ -51,7 +58,7 @@ pub(crate) struct Archiving {
 }
 
 impl Archiving {
-    /// Checks the key and the URL, and makes no request. There is no writer without `--archive`.
+    /// Checks the key and the URL, and touches no store. There is no writer without `--archive`.
     pub fn open(config: &Config, scheduler: &Scheduler) -> Result<Option<Writer>, NodeError> {
         let writer = config.for_archive(scheduler).and_then(|it| it.map(Writer::open).transpose());
         writer.map_err(|why| NodeError::Refused(why.to_string()))
@@ -65,30 +72,46 @@ impl Archiving {
         claims: Mailbox<Claim>,
     ) -> Result<Self, NodeError> {
         // A base that a crash has interrupted may hold tables which the state has replaced since.
-        let _ = std::fs::remove_dir_all(config.archive_work_dir());
+        let _ = fs::remove_dir_all(config.archive_work_dir());
         let this = Self::default();
         let Some((writer, location)) = writer.zip(config.archive.clone()) else { return Ok(this) };
         let (shared, is_stopped) = (this.report.clone(), this.is_stopped.clone());
         let running = Arc::new(Member { is_stopped, ..Member::new(config, sources) });
         *shared.lock() = Some(Report::default());
+        // The archiver looks only once the node serves, and a node that has been replaced should not get so far.
+        // This look may hang, and the alarm must not wait for it.
+        let (first_look, early_claims) = (writer.clone(), claims.clone());
+        let look = move || first_look.claim_of_owner().map(|it| early_claims.post(it));
+        std::thread::Builder::new().name("archive-job".into()).spawn(look)?;
         let run = move || {
             let (mut reported_at, mut warned_at) = (Instant::now(), None);
-            // The archiver looks only once the node serves, and a node that has been replaced should not get so far.
-            let tell = |claim: Claim| claims.post(claim);
-            writer.claim_of_owner().map(tell);
-            writer.run(running.clone(), |archiver, now| {
-                if reported_at.elapsed() >= REPORT_INTERVAL {
-                    reported_at = Instant::now();
-                    archiver.claim_of_owner().cloned().map(tell);
-                    let mut report = archiver.report(now);
-                    let alarm =
-                        running.needs_upgrade().then(|| NEEDS_UPGRADE.to_owned()).or(report.alarm);
-                    report.alarm = alarm.map(|why| format!("the archive at {location}: {why}"));
-                    log_alarm(report.alarm.as_deref(), &mut warned_at);
-                    *shared.lock() = Some(report);
-                }
-                running.is_stopped.load(Relaxed).then_some(())
-            });
+            let mut publish = |mut report: Report| {
+                report.alarm = report.alarm.map(|why| format!("the archive at {location}: {why}"));
+                log_alarm(report.alarm.as_deref(), &mut warned_at);
+                *shared.lock() = Some(report);
+            };
+            let archive = || {
+                let tell = |claim: Claim| claims.post(claim);
+                let mut saved = running.trail();
+                writer.run(running.clone(), |archiver, now| {
+                    if reported_at.elapsed() >= REPORT_INTERVAL {
+                        reported_at = Instant::now();
+                        archiver.claim_of_owner().cloned().map(tell);
+                        let report = archiver.report(now);
+                        let is_new =
+                            report.trail != saved && !(saved.is_empty() && report.trail.is_empty());
+                        if is_new && running.save_trail(&report.trail).is_ok() {
+                            saved.clone_from(&report.trail);
+                        }
+                        let upgrade = running.needs_upgrade().then(|| NEEDS_UPGRADE.to_owned());
+                        publish(Report { alarm: upgrade.or(report.alarm), ..report });
+                    }
+                    running.is_stopped.load(Relaxed).then_some(())
+                });
+            };
+            if catch_unwind(AssertUnwindSafe(archive)).is_err() {
+                publish(Report { alarm: Some(HAS_DIED.to_owned()), ..Report::default() });
+            }
         };
         std::thread::Builder::new().name("archive".into()).spawn(run)?;
         Ok(this)
@@ -127,6 +150,18 @@ impl Member {
         status.cluster_id != 0 && status.cluster_version < ClusterVersion::THIRD.0
     }
 
+    fn save_trail(&self, trail: &Trail) -> io::Result<()> {
+        let path = self.data_dir.join(TRAIL_FILE);
+        if trail.is_empty() {
+            return fs::remove_file(path);
+        }
+        let new = path.with_extension("new");
+        let mut file = fs::File::create(&new)?;
+        file.write_all(&serde_json::to_vec(trail)?)?;
+        file.sync_all()?;
+        fs::rename(new, path)
+    }
+
     fn store(&self) -> Result<Arc<Store>, String> {
         let store = self.sources.store.upgrade().filter(|_| !self.is_stopped.load(Relaxed));
         store.ok_or_else(|| "this node is stopping".to_owned())
@@ -157,11 +192,19 @@ impl Ledger for Member {
             tidemark: Index(status.tidemark_index),
             // Only a cluster that was created at version 12 has an epoch.
             began_empty: cluster.epoch != 0 && membership.seeded.is_none(),
+            is_alone: status.members.len() == 1,
+            has_archive: true,
         })
     }
 
     fn claim(&self) -> Option<Claim> {
         Claim::of(&self.sources.status.membership())
+    }
+
+    /// A file that cannot be read costs only what it would have proved.
+    fn trail(&self) -> Trail {
+        let bytes = fs::read(self.data_dir.join(TRAIL_FILE)).unwrap_or_default();
+        serde_json::from_slice(&bytes).unwrap_or_default()
     }
 
     fn entries(

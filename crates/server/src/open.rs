@@ -1,7 +1,6 @@
 //! The data directory as the core sees it while it boots.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage, Sweeping, TimeMarks};
@@ -17,9 +16,6 @@ use crate::error::NodeError;
 use crate::event::{Event, Inbox};
 use crate::machine_record::Recollection;
 use crate::seed::{LogFiles, complete_seed, name_unnamed_seed};
-
-/// A restore to a time may lack the writes of this much before it.
-const TIME_MARK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Opened<T> {
     pub core: T,
@@ -68,11 +64,7 @@ pub(crate) fn open(
         ));
     }
     if config.archive.is_some() {
-        let interval_ticks = TIME_MARK_INTERVAL.div_duration_f64(config.tick()) as u64;
-        core.add_background_task(TimeMarks::new(
-            interval_ticks.max(1),
-            tidemark_archive::unix_millis,
-        ));
+        core.add_background_task(TimeMarks::new(tidemark_archive::unix_millis));
     }
     let store = directory.store.expect("the core has examined the state");
     Ok(Opened { core, log, store: Arc::new(store), corruptions: directory.corruptions })

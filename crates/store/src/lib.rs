@@ -67,7 +67,7 @@ pub use files::objects::{ObjectId, Objects, Sink};
 pub use format::{FormatFileStatus, check_state_format, cluster_version_in};
 pub use pass::Checked;
 pub use repair::compare::{Compared, FIRST_ROW};
-pub use repair::loss::{KeySpan, LostValue};
+pub use repair::loss::{KeySpan, Losses, LostValue};
 pub use repair::readable::{
     ReadableState, Tail, replace_state, rescue_state, set_damaged_state_aside, verify_state,
 };

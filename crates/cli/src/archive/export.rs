@@ -15,7 +15,8 @@ use tidemark_offline::restore::build_state;
 use tidemark_store::{Store, StoreConfig};
 use tidemark_task::errln;
 
-use super::{Building, Source, line};
+use super::line::Place;
+use super::{Building, Source, line, tell_setback, warning_of_open_gap};
 use crate::backup::work_dir;
 
 const PAGE_KEYS_MAX: i64 = 256;
@@ -38,15 +39,23 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<()> {
     crate::machine::fit_tool_into_cgroup(crate::machine::ARCHIVE_BYTES_MIN)?;
     let (archive, manifest) = args.source.open()?;
-    let target = archive.target(&manifest, args.until)?;
     let parent = args.work_dir.clone().unwrap_or_else(std::env::temp_dir);
     let work = work_dir::create_in(&parent)
         .with_context(|| format!("cannot write in {}", parent.display()))?;
-    let mut building = Building::start(&target);
-    let state = (work.path(), StoreConfig::for_tool());
-    let store = build_state(&archive, &target, state, &|_| Ok(()), &mut |step| building.show(step));
-    drop(building);
-    let count = print(&store.context("the state cannot be built")?, args.prefix.as_bytes())?;
+    let state = work.path().join("state");
+    let (store, target) = archive.build((&manifest, args.until), &mut tell_setback, |target| {
+        if state.exists() {
+            std::fs::remove_dir_all(&state)?;
+        }
+        let mut building = Building::start(target);
+        let place = (&*state, StoreConfig::for_tool());
+        let store = build_state(&archive, target, place, &|_| Ok(()), &mut |it| building.show(it));
+        anyhow::Ok((store.context("the state cannot be built")?, target.clone()))
+    })?;
+    let count = print(&store, args.prefix.as_bytes())?;
+    if let Some(warning) = warning_of_open_gap(&manifest, args.until) {
+        errln!("WARNING: {warning}");
+    }
     errln!("{count} keys, as of revision {}", target.index.0);
     Ok(())
 }
@@ -56,6 +65,7 @@ fn print(store: &Store, prefix: &[u8]) -> anyhow::Result<u64> {
     let key = Bytes::copy_from_slice(if prefix.is_empty() { &[0] } else { prefix });
     let mut range =
         RangeRequest { key, range_end: end_of(prefix), limit: PAGE_KEYS_MAX, ..Default::default() };
+    let mut total = None;
     loop {
         let page = match read(&view, &Request::Range(range.clone()).by(Principal::operator())) {
             Ok(Response::Range(page)) => page,
@@ -69,14 +79,19 @@ fn print(store: &Store, prefix: &[u8]) -> anyhow::Result<u64> {
                 bail!("the keys from \"{}\" on cannot be read: {why}", range.key.escape_ascii())
             }
         };
+        let lines = *total.get_or_insert(page.count as u64);
         for row in &page.kvs {
-            writeln!(out, "{}", line::encode(row))?;
             count += 1;
+            writeln!(out, "{}", line::encode(row, Place { line: count, lines }))?;
         }
         let Some(last) = page.kvs.last().filter(|_| page.more) else { break };
         (range.key, range.limit) =
             ([&last.key[..], &[0]].concat().into(), PAGE_KEYS_MAX.min(2 * range.limit));
     }
+    anyhow::ensure!(
+        total == Some(count),
+        "{count} keys were read, which is not what the state counts"
+    );
     Ok(out.flush().map(|()| count)?)
 }
 

@@ -1,6 +1,7 @@
 //! `tidemark archive`: says what an archive holds, and checks it. None of these commands writes to one.
 
 pub mod export;
+mod export_file;
 mod line;
 pub mod put_back;
 
@@ -9,13 +10,16 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use tidemark_archive::{Archive, Location, Seal, Target, time_of};
-use tidemark_core::archive::{Gap, Manifest};
+use tidemark_archive::{Archive, Location, Seal, Target, Until, time_of};
+use tidemark_core::archive::{Flaw, Gap, Manifest};
 use tidemark_log::Index;
 use tidemark_offline::restore::Step;
-use tidemark_task::outln;
+use tidemark_task::{errln, outln};
 
 use crate::progress::Progress;
+
+/// `status` looks for the runs under so many pages, which is about four busy hours and takes seconds.
+const STATUS_PAGES_MAX: usize = 1024;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -55,21 +59,37 @@ impl Source {
 
 pub fn run(command: &Command) -> anyhow::Result<()> {
     match command {
-        Command::Status { source, json: true } => outln!("{}", status_json(&source.open()?.1)),
-        Command::Status { source, json: false } => describe(&source.open()?.1),
+        Command::Status { source, json } => return status(source, *json),
         Command::Verify(source) => return verify(source),
         Command::NewKey => outln!("{}", Seal::generate()),
     }
     Ok(())
 }
 
-fn status_json(manifest: &Manifest) -> serde_json::Value {
+fn status(source: &Source, is_json: bool) -> anyhow::Result<()> {
+    let (archive, mut manifest) = source.open()?;
+    let survey = archive.survey(&manifest, STATUS_PAGES_MAX)?;
+    manifest.holes = survey.holes;
+    if is_json {
+        outln!("{}", status_json(&manifest, survey.skipped_through));
+        return Ok(());
+    }
+    describe(&manifest);
+    if let Some(Index(skipped)) = survey.skipped_through {
+        outln!(
+            "The runs up to revision {skipped} were not looked for. `tidemark archive verify` reads them all."
+        );
+    }
+    Ok(())
+}
+
+fn status_json(manifest: &Manifest, skipped_through: Option<Index>) -> serde_json::Value {
     let stretches = manifest.stretches();
     let (first, last) = (stretches.first(), stretches.last());
-    let bases = manifest
-        .bases
-        .iter()
-        .map(|it| json!({"revision": it.index.0, "time": time_of(it.millis), "bytes": it.bytes}));
+    let bases = manifest.bases.iter().map(|it| {
+        let (time, is_whole) = (time_of(it.millis), manifest.flaw_of(it).is_none());
+        json!({"revision": it.index.0, "time": time, "bytes": it.bytes, "is_whole": is_whole})
+    });
     json!({
         "cluster_id": manifest.cluster_id,
         "first_revision": first.map(|it| it.first.0),
@@ -79,6 +99,7 @@ fn status_json(manifest: &Manifest) -> serde_json::Value {
         "gaps": manifest.gaps(),
         "bases": bases.collect::<Vec<_>>(),
         "is_taking_base": manifest.basing.is_some(),
+        "unchecked_through": skipped_through.map(|it| it.0),
     })
 }
 
@@ -86,7 +107,7 @@ fn describe(manifest: &Manifest) {
     outln!("It is the archive of cluster {:x}.", manifest.cluster_id);
     let stretches = manifest.stretches();
     if stretches.is_empty() {
-        outln!("It has nothing to restore yet.");
+        outln!("It has nothing to restore{}.", if manifest.bases.is_empty() { " yet" } else { "" });
     }
     for it in stretches {
         let [from, to] = [it.first_millis, it.last_millis].map(time_of);
@@ -96,15 +117,27 @@ fn describe(manifest: &Manifest) {
             outln!("It restores revisions {} to {}, from {from} to {to}.", it.first.0, it.last.0);
         }
     }
-    // Backups alone have nothing but gaps between them.
-    for Gap { first_revision, last_revision } in
-        manifest.gaps().into_iter().filter(|_| manifest.writer != 0)
-    {
+    for Gap { first_revision, last_revision, is_pending } in manifest.gaps() {
         match last_revision {
+            Some(last) if is_pending => outln!(
+                "GAP: it lacks revisions {first_revision} to {last}, unless the members still add them."
+            ),
             Some(last) => outln!("GAP: it lacks revisions {first_revision} to {last}."),
             None => outln!(
                 "GAP: it lacks all revisions from {first_revision} on, until its next base is whole."
             ),
+        }
+    }
+    for base in &manifest.bases {
+        match manifest.flaw_of(base) {
+            Some(Flaw::Broken) => {
+                outln!("The base of revision {} has missing or damaged objects.", base.index.0)
+            }
+            Some(Flaw::LacksValues(_)) => outln!(
+                "The base of revision {} lacks values that the cluster had lost.",
+                base.index.0
+            ),
+            None => {}
         }
     }
     if let Some(last) = manifest.bases.last().filter(|it| it.object.is_some()) {
@@ -130,13 +163,25 @@ fn verify(source: &Source) -> anyhow::Result<()> {
     drop(progress);
     ensure!(
         faults == 0,
-        "the archive has the {faults} faults above. A restore fails only if it needs one of those objects. \
-         `tidemark backup {}` adds a base after them",
+        "the archive has the {faults} faults above. A restore fails only if every way to its revision needs one of those \
+         objects. Put good copies in their place. If there are none, delete the damaged ones, and add a base with \
+         `tidemark backup {}`",
         source.location
     );
     describe(&manifest);
     outln!("Every object that it needs is whole.");
     Ok(())
+}
+
+/// What to say to somebody who asks for the archive's last revision, if the cluster has gone on beyond that.
+pub fn warning_of_open_gap(manifest: &Manifest, until: Option<Until>) -> Option<String> {
+    let gap = manifest.gaps().pop().filter(|it| until.is_none() && it.last_revision.is_none())?;
+    let last = gap.first_revision - 1;
+    Some(format!("the cluster went on beyond revision {last}, but the archive has a gap there"))
+}
+
+pub fn tell_setback(why: &str) {
+    errln!("WARNING: {why}. An earlier base is tried");
 }
 
 /// Shows the copy of a base and then the replay of the entries after it.

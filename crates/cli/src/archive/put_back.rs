@@ -4,19 +4,17 @@
 //! back over his would sell it twice in silence. So each such key is named, for a person to settle. It also makes the
 //! command safe to run again.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tidemark_etcd::pb::compare::{CompareResult, CompareTarget, TargetUnion};
 use tidemark_etcd::pb::request_op::Request;
 use tidemark_etcd::pb::response_op::Response;
 use tidemark_etcd::pb::{self, KeyValue};
 use tidemark_etcd::{CallError, Client, Code, method};
-use tidemark_task::outln;
+use tidemark_task::{errln, outln};
 
-use super::line;
+use super::export_file::{Extent, rows_in};
 use crate::endpoints::{Endpoints, ensure_one_ledger, statuses};
 use crate::import::writes::{Tasks, call};
 
@@ -24,6 +22,12 @@ use crate::import::writes::{Tasks, call};
 pub struct Args {
     /// What `tidemark export` has printed
     file: PathBuf,
+    // Off by default, because an export that was cut short looks just the same. It gains status 0 for
+    // a file of which only the first lines are wanted. Give it when the command asks for it. See
+    // journal/bugs/put-back-took-a-cut-export.md.
+    /// The file has only the first lines of its export, or none, on purpose
+    #[arg(long)]
+    partial: bool,
     #[command(flatten)]
     endpoints: Endpoints,
 }
@@ -43,7 +47,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         "{} is not a file. It is read twice, so a pipe will not do",
         args.file.display()
     );
-    rows_in(&args.file)?.try_for_each(|row| row.map(drop)).context("nothing has been changed")?;
+    let extent = Extent::of(&args.file).context("nothing has been changed")?;
     let outcomes = crate::block_on(put_all(args))?;
     let count = |outcome| outcomes.iter().filter(|it| **it == outcome).count();
     outln!(
@@ -53,6 +57,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     );
     if let leased @ 1.. = count(Outcome::HadLease) {
         outln!("{leased} keys had leases, and are left out. Their holders must put them again.");
+    }
+    match extent {
+        Extent::Cut(why) if !args.partial => bail!(
+            "{why}, so other keys may still be missing. Export them again. If that is on purpose, give --partial"
+        ),
+        Extent::Filtered(words) => errln!("{words}"),
+        _ => {}
     }
     let (differing, refused) = (count(Outcome::Differs), count(Outcome::Refused));
     ensure!(
@@ -64,18 +75,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         "the {differing} keys above have other values now, which they keep. Settle each by hand"
     );
     Ok(())
-}
-
-fn rows_in(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<KeyValue>>> {
-    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let lines = BufReader::new(file)
-        .lines()
-        .zip(1..)
-        .filter(|(it, _)| !it.as_ref().is_ok_and(|it| it.trim().is_empty()));
-    let decode = |text: std::io::Result<String>| line::decode(text?.trim_start_matches('\u{feff}'));
-    Ok(lines.map(move |(text, number): (_, u64)| {
-        decode(text).with_context(|| format!("line {number} is not one of an export"))
-    }))
 }
 
 async fn put_all(args: &Args) -> anyhow::Result<Vec<Outcome>> {
@@ -93,7 +92,7 @@ async fn put_all(args: &Args) -> anyhow::Result<Vec<Outcome>> {
         .context("no node is ready: see `tidemark status`")?;
     let mut tasks = Tasks::new();
     for row in rows_in(&args.file)? {
-        tasks.start(put((*client).clone(), row?)).await?;
+        tasks.start(put((*client).clone(), row?.0)).await?;
     }
     tasks.finish().await
 }

@@ -4,17 +4,17 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
-use tidemark_archive::{Ledger, Seal, Writer, WriterConfig};
-use tidemark_core::archive::{Archiver, Job, Now, Purpose, Standing};
+use tidemark_archive::{Findings, Ledger, Location, Seal, Writer, WriterConfig, unix_millis};
+use tidemark_core::archive::{Archiver, Job, Now, Purpose, Standing, Trail};
 use tidemark_core::status::Status;
 use tidemark_log::{Entry, Index};
 use tidemark_store::{Donors, RECONCILED_VERSION, StateReply, StateRequest, StoreConfig};
 use tidemark_task::{errln, outln};
 
 use super::source::{Node, answers, choose};
-use super::{Args, work_dir};
+use super::{Args, list_rows, work_dir};
 
 /// The command ends once the store has failed for this long: at its start, and when the base is under way.
 const FIRST_OUTAGE_MAX: Duration = Duration::from_secs(5);
@@ -22,6 +22,8 @@ const OUTAGE_MAX: Duration = Duration::from_mins(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 /// It says so if it waits this long for another base to end.
 const WAIT_TO_TELL: Duration = Duration::from_secs(3);
+/// A node's status may be some seconds old, so a smaller difference of the clocks than this counts as none.
+const CLOCK_ERROR_MILLIS: u64 = 30_000;
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     crate::machine::fit_tool_into_cgroup(crate::machine::ARCHIVE_BYTES_MIN)?;
@@ -30,12 +32,16 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         args.base.is_none() && !args.resume,
         "--base and --resume are for a new directory. A backup to an archive sends only what is new anyway"
     );
+    let seal = Seal::from_file(args.archive_key_file.as_deref())?;
+    if let Location::Directory(path) = &args.backup {
+        crate::private::become_owner_of_archive(path)?;
+    }
     let parent = args.work_dir.clone().unwrap_or_else(std::env::temp_dir);
     let work = work_dir::create_in(&parent)
         .with_context(|| format!("cannot write in {}", parent.display()))?;
     let writer = Writer::open(WriterConfig {
         location: args.backup.clone(),
-        seal: Seal::from_file(args.archive_key_file.as_deref())?,
+        seal,
         purpose: Purpose::OneBase,
         keep: args.archive_keep,
         work: work.path().join("base"),
@@ -55,11 +61,20 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         status.cluster_id,
         client.address()
     );
+    let clock_ahead = Some(status.time_of_day_ms).filter(|it| *it > 0);
+    let clock_ahead = clock_ahead.and_then(|it| it.checked_signed_diff(unix_millis()));
+    let clock_ahead = clock_ahead.filter(|it| it.unsigned_abs() > CLOCK_ERROR_MILLIS).unwrap_or(0);
+    if clock_ahead != 0 {
+        let seconds = clock_ahead.unsigned_abs() / 1000;
+        errln!("WARNING: the clocks of this machine and of {} differ by {seconds} s", status.name);
+    }
     let node = Node::new(&args.endpoints, client, status, false, runtime);
     let chosen = Arc::new(Chosen {
         node,
         status: Mutex::new((Instant::now(), status.clone())),
+        clock_ahead,
         uploaded: Mutex::new(0),
+        findings: Mutex::default(),
     });
 
     let (mut has_told, mut sound_at) = (false, Instant::now());
@@ -78,10 +93,16 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         }
         let base = archiver.base_in_archive().filter(|_| archiver.has_tidied_up(now))?;
         archiver.failures().for_each(|(_, why)| errln!("WARNING: {why}"));
+        if args.archive_keep.is_some() && archiver.is_pruned_by_members() {
+            errln!("--archive-keep is ignored, since the members write this archive, and prune it by their own setting");
+        }
         Some(Ok(base))
     })?;
     chosen.node.finish();
-    chosen.node.report_success();
+    let findings = chosen.findings.lock().expect("no thread has panicked").clone();
+    if findings.losses.is_empty() {
+        chosen.node.report_success();
+    }
     outln!(
         "{} holds the ledger as of revision {}. It has {}, of which {} bytes were new",
         args.backup,
@@ -89,6 +110,32 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         ByteSize(base.bytes),
         chosen.uploaded.lock().expect("no thread has panicked")
     );
+    tell(&findings)
+}
+
+/// Fails if the base lacks values.
+fn tell(Findings { losses, lost_objects, unread_bytes }: &Findings) -> anyhow::Result<()> {
+    if let Some(first) = lost_objects.first() {
+        outln!(
+            "WARNING: {} objects of earlier bases are missing or damaged, such as {first}. This base needs none of them",
+            lost_objects.len()
+        );
+    }
+    if *unread_bytes > 0 {
+        outln!(
+            "It shares {} with earlier bases that were not read this time. `tidemark archive verify` reads everything",
+            ByteSize(*unread_bytes)
+        );
+    }
+    if let Some(rows) = list_rows(losses) {
+        outln!("WARNING: it lacks {rows}");
+    }
+    if let Some(values) = losses.of_values() {
+        bail!(
+            "this base is not whole: it lacks {values}. `tidemark status` says what to do. A restore takes an \
+             earlier base where one leads to its revision"
+        );
+    }
     Ok(())
 }
 
@@ -109,7 +156,9 @@ fn fault(archiver: &Archiver, now: Now) -> Option<(String, bool)> {
 struct Chosen {
     node: Node,
     status: Mutex<(Instant, Status)>,
+    clock_ahead: i64,
     uploaded: Mutex<u64>,
+    findings: Mutex<Findings>,
 }
 
 impl Chosen {
@@ -135,8 +184,22 @@ impl Ledger for Chosen {
                 status.committed_index.min(status.written_index).min(status.applied_index),
             ),
             tidemark: Index(status.tidemark_index),
+            has_archive: status.archive.is_some(),
             ..Standing::default()
         })
+    }
+
+    fn trail(&self) -> Trail {
+        let status = &self.status.lock().expect("no thread has panicked").1;
+        status.archive.as_ref().map(|it| it.trail.clone()).unwrap_or_default()
+    }
+
+    fn clock_ahead(&self) -> i64 {
+        self.clock_ahead
+    }
+
+    fn note_findings(&self, findings: Findings) {
+        *self.findings.lock().expect("no thread has panicked") = findings;
     }
 
     fn entries(

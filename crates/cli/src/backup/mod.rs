@@ -26,7 +26,7 @@ use tidemark_server::config::{absolute, archive_keep};
 use tidemark_store::{Backup, FetchPlan, LostValue, Store, StoreError};
 use tidemark_task::{errln, outln};
 
-pub use self::lost_rows::LostRows;
+pub use self::lost_rows::list_rows;
 use self::source::{Node, answers, choose};
 use crate::endpoints::Endpoints;
 use crate::progress::Progress;
@@ -68,7 +68,7 @@ pub struct Args {
     /// Encrypt the backup with this key. That makes it an archive, in a directory too
     #[arg(long, env = "TIDEMARK_ARCHIVE_KEY_FILE", value_name = "FILE")]
     archive_key_file: Option<PathBuf>,
-    /// Prune the archive of what no restore within this time needs [default: keep everything]
+    /// Prune an archive of backups of what no restore within this time needs [default: keep everything]
     #[arg(long, value_name = "TIME", value_parser = archive_keep)]
     archive_keep: Option<Duration>,
     /// Where the tables wait on their way to an archive, unencrypted [default: $TMPDIR]
@@ -119,7 +119,7 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
         Some(base) => verified.with_context(|| format!("{} may be damaged", base.display()))?,
         None => verified?,
     };
-    let lost_rows = LostRows::of(&taken)?;
+    let losses = taken.losses()?;
     let revision = taken.listing().progress.position.index;
     let is_rescued = taken.path().starts_with(work.join(RESCUE));
     let naming = work_dir::hold_off_removal();
@@ -128,7 +128,7 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
         .with_context(|| format!("cannot give the backup the name {}", backup.display()))?;
     drop(naming);
     File::open(backup.join(".."))?.sync_all()?;
-    let is_whole = lost_values.is_empty() && lost_rows.is_empty();
+    let is_whole = lost_values.is_empty() && losses.is_empty();
     if is_whole && !args.local {
         node.report_success();
     }
@@ -150,13 +150,13 @@ fn take(args: &Args, work: &Path, backup: &Path) -> anyhow::Result<()> {
     if !lost_values.is_empty() {
         outln!("WARNING: it lacks {}", list(&lost_values));
     }
-    if let Some(rows) = lost_rows.list() {
+    if let Some(rows) = list_rows(&losses) {
         outln!("WARNING: it lacks {rows}");
     }
     if differing::is_marked(backup)? {
         outln!("WARNING: {}", differing::WARNING);
     }
-    if let count @ 1.. = lost_rows.span_count() {
+    if let count @ 1.. = losses.spans.len() {
         outln!("`tidemark restore` takes it only with --missing-spans {count}");
     }
     Ok(())

@@ -5,11 +5,16 @@ use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
 use super::claim::Claim;
+use super::holes::{Flaw, Holes};
 
 /// No index or count in a sound archive comes near this, so sums of them cannot overflow.
 const NUMBER_MAX: u64 = 1 << 62;
 const BORN_BYTES: usize = 6;
 const DEPTH_MAX: u8 = 48;
+/// So many of the last manifests are kept, and at times twice as many.
+pub(super) const MANIFESTS_KEPT: u64 = 32;
+/// An older one is kept for so many times the highest power of two that divides its number.
+const MILESTONE_FACTOR: u64 = 4;
 
 /// Names an object and proves its bytes. It has the number of the manifest under which the object was *born*, and
 /// then 26 bytes of its hash.
@@ -194,9 +199,28 @@ pub struct Manifest {
     /// Present if a promotion has made that cluster. It follows the other fields, as JSON.
     #[serde(skip)]
     pub claim: Option<Claim>,
+    /// What its reader has found the store to lack. It is not stored.
+    #[serde(skip)]
+    pub holes: Holes,
 }
 
 impl Manifest {
+    /// As the store has it.
+    #[must_use]
+    pub fn as_stored(&self) -> Self {
+        Self { holes: Holes::default(), ..self.clone() }
+    }
+
+    /// What is known to be wrong with one of its bases.
+    pub fn flaw_of(&self, base: &Base) -> Option<Flaw> {
+        self.holes.flaw(base.object?.born())
+    }
+
+    /// The bases that are not known to be broken.
+    pub fn usable_bases(&self) -> impl DoubleEndedIterator<Item = &Base> + Clone {
+        self.bases.iter().filter(|it| self.flaw_of(it) != Some(Flaw::Broken))
+    }
+
     /// Its bytes.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_stdvec(self).expect("a vector takes any length");
@@ -278,11 +302,10 @@ impl Manifest {
 
     /// Gives up whatever no restore to the time `cutoff`, or to a later one, needs. The last base always stays.
     pub fn prune(&mut self, cutoff: u64) {
-        // A base that a wrong clock has dated far ahead would keep all later ones for ever.
-        let present = self.last_time().unwrap_or(0).max(cutoff);
-        let dated = self.bases.iter().filter(|it| it.millis <= present);
-        let old = dated.take_while(|it| it.millis <= cutoff).last();
-        let Some(&old) = old else { return };
+        let Some(&old) = self.bases_up_to(cutoff).filter(|it| self.may_come_first(it)).last()
+        else {
+            return;
+        };
         // A backup that takes no runs cannot stand in for the base before it.
         let oldest_kept =
             *self.base_for(old.index + 1).filter(|it| it.index <= old.index).unwrap_or(&old);
@@ -290,6 +313,51 @@ impl Manifest {
         self.pruned_through = self.pruned_through.max(oldest_kept.index);
         mutant!(PruneNeededRun => self.pruned_through = self.bases[self.bases.len() - 1].index);
         self.spans.retain(|it| it.last.index > self.pruned_through);
+    }
+
+    /// The bases that are as old as `cutoff`. One that a wrong clock has dated far ahead would keep all later ones for ever.
+    fn bases_up_to(&self, cutoff: u64) -> impl Iterator<Item = &Base> {
+        let present = self.last_time().unwrap_or(0).max(cutoff);
+        let dated = self.bases.iter().filter(move |it| it.millis <= present);
+        dated.take_while(move |it| it.millis <= cutoff)
+    }
+
+    /// Whether the bases and the runs before this base hold no last good copy.
+    ///
+    /// Ada's booking rots on the only member, so Tuesday's base lacks it. Monday's base and its runs can still give it.
+    fn may_come_first(&self, base: &Base) -> bool {
+        mutant!(PruneLastGoodCopy => return true);
+        let first = self.usable_bases().next().and_then(|it| self.flaw_of(it));
+        self.flaw_of(base).is_none_or(|flaw| Some(flaw) == first)
+    }
+
+    /// The last base, if it lacks values, and older ones are kept beyond the `cutoff` for such a reason.
+    pub(super) fn lossy_base_that_holds_pruning(&self, cutoff: u64) -> Option<&Base> {
+        let is_lossy = |it: &&Base| matches!(self.flaw_of(it), Some(Flaw::LacksValues(_)));
+        let holds = |it: &&Base| is_lossy(it) && !self.may_come_first(it);
+        self.bases_up_to(cutoff).last().filter(holds).and(self.bases.last().filter(holds))
+    }
+
+    /// Whether the earlier manifest with this number may be deleted.
+    ///
+    /// A few stay, which lie further apart the older they are. A tool that copies a live archive lists all names first, and
+    /// comes to the manifests hours later. It would find none of them, and its copy would restore nothing.
+    pub fn is_dead_manifest(&self, number: u64) -> bool {
+        let age = self.number.saturating_sub(number);
+        let is_milestone = age / MILESTONE_FACTOR < 1 << number.trailing_zeros().min(48)
+            || (number > 1 && number.is_power_of_two() && self.pruned_through == Index(0));
+        age > MANIFESTS_KEPT && !is_milestone
+    }
+
+    /// Whether it has what an `earlier` one had, or is old enough to have pruned that. If not, it is the beginning of another archive.
+    pub(super) fn has_past_of(&self, earlier: &Self) -> bool {
+        let (Some(first), Some(last)) = (earlier.bases.first(), earlier.bases.last()) else {
+            return true;
+        };
+        self.bases.first().is_some_and(|it| it.millis <= first.millis)
+            || self.bases.contains(last)
+            || self.bases.first().is_some_and(|it| earlier.bases.contains(it))
+            || self.pruned_through > Index(0)
     }
 
     /// Whether a run or a page that ends at `last` may be deleted. `pruned_through` never falls, so no later manifest needs it either.

@@ -7,11 +7,12 @@
 use tidemark_log::Index;
 use tidemark_mutant::mutant;
 
-use super::archiver::{Archiver, BaseWork, SweepWork};
+use super::archiver::{Archiver, BaseWork};
 use super::claim::Claim;
-use super::io::{Now, Purpose, Standing};
-use super::manifest::{Base, Basing, Manifest, ObjectId, Page, Span};
-use super::view::{BASING_MILLIS, Verdict, View};
+use super::housekeeping::DAY_MILLIS;
+use super::io::{Creation, Now, Purpose, Standing};
+use super::manifest::{Base, Basing, Manifest, ObjectId, Page};
+use super::view::{Verdict, View, patience_for};
 
 /// The first member in rank takes over from a silent writer after this long, and each other waits one step more.
 const PATIENCE_MILLIS: u64 = 1000;
@@ -21,36 +22,62 @@ const LAG_MILLIS_MAX: u64 = 5000;
 const TURN_MILLIS: u64 = 30_000;
 /// How long a stranded archive waits for a member that still has the next entry.
 const STRANDED_MILLIS: u64 = 6000;
+/// A process that has never had that entry waits for so long. The others may still be in a request that the outage has swallowed.
+const NEWCOMER_STRANDED_MILLIS: u64 = 35_000;
 /// The taker of a base renews its basing this often.
 const RENEWAL_MILLIS: u64 = 4000;
 /// No base is taken for fewer bytes of runs than this, however small the state.
 const RUN_BYTES_PER_BASE_MIN: u64 = 1 << 30;
-const DAY_MILLIS: u64 = 24 * 60 * 60 * 1000;
-
-type Pages = Vec<(Span, Vec<u8>)>;
+/// Nor are more than about so many taken for the runs' size within the time that is kept, since each manifest lists them all.
+const BASES_MAX: u64 = 512;
 
 impl Archiver {
-    /// The next manifest and its new pages, if there is anything to change.
-    pub(super) fn propose(&self, now: Now, standing: &Standing) -> Option<(Manifest, Pages)> {
+    /// The next manifest, if there is anything to change.
+    pub(super) fn propose(&self, now: Now, standing: &Standing) -> Option<Creation> {
         let view = self.view.as_ref()?;
         let mut next = view.manifest.clone();
         next.number += 1;
         if next.number == 1 {
-            (next.cluster_id, next.pruned_at) = (standing.cluster_id, now.unix);
+            (next.cluster_id, next.pruned_at) = (standing.cluster_id, now.earlier());
             next.claim.clone_from(&self.claim);
         }
         let unchanged = next.clone();
-        let mut pages = Vec::new();
+        let mut creation = Creation::after(&view.manifest, Manifest::default());
         if view.verdict != Verdict::Open {
             if self.settings.purpose == Purpose::Continuous {
                 self.propose_writer(view, &mut next, now, standing);
-                pages = self.propose_runs(view, &mut next);
+                self.propose_runs(view, &mut next, &mut creation);
             }
             self.propose_base(view, &mut next, now, standing);
-            self.propose_pruning(&mut next, now);
+            if self.has_second_clock(&next, now, standing) {
+                self.housekeeping.prune(&mut next, now);
+            }
         }
         self.propose_renewal(view, &mut next, now.elapsed);
-        (next != unchanged).then_some((next, pages))
+        let is_new = |it: &&Base| !unchanged.bases.contains(it);
+        creation.base = next.bases.iter().filter(is_new).find_map(|it| it.object);
+        let frees_room = next.pruned_through > unchanged.pruned_through
+            || (unchanged.basing.is_some() && next.basing.is_none());
+        creation.needs_room = frees_room && self.housekeeping.is_store_full(now.elapsed);
+        (next != unchanged).then(|| Creation { manifest: next.as_stored(), ..creation })
+    }
+
+    /// Whether the archive's last mark is from another machine, or no other can be had. Otherwise one wrong clock would prune alone.
+    fn has_second_clock(&self, manifest: &Manifest, now: Now, standing: &Standing) -> bool {
+        let marked = manifest.spans.iter().rfind(|it| it.times.is_some());
+        self.settings.purpose == Purpose::OneBase
+            || standing.is_alone
+            || self.housekeeping.is_store_full(now.elapsed)
+            || marked.is_none_or(|it| {
+                self.may_have_led_through.is_some_and(|led| led + 1 < it.last.index)
+            })
+    }
+
+    /// A leader writes only until a follower relieves it, unless none can.
+    fn is_settled(&self, view: &View, now: Now, standing: &Standing) -> bool {
+        standing.leader != Some(standing.member)
+            || standing.rank == 0
+            || now.elapsed >= view.writer_since + LAG_MILLIS_MAX
     }
 
     fn propose_writer(&self, view: &View, next: &mut Manifest, now: Now, standing: &Standing) {
@@ -74,6 +101,12 @@ impl Archiver {
             return;
         };
         let lacks_entry = wanted <= standing.limit() && (is_trimmed || wanted < standing.log_first);
+        let has_had_entry = self.first_entry_ever.is_some_and(|it| it <= wanted);
+        let stranded_millis = if has_had_entry || standing.is_alone {
+            STRANDED_MILLIS
+        } else {
+            NEWCOMER_STRANDED_MILLIS
+        };
         if !lacks_entry {
             if !is_trimmed && self.has_waited_to_write(view, now.elapsed, standing) {
                 next.writer = standing.member;
@@ -82,7 +115,7 @@ impl Archiver {
             next.is_stranded = next.writer == standing.member
                 || self.has_waited_to_write(view, now.elapsed, standing);
             mutant!(GiveUpOnEntriesAlone => if next.is_stranded { next.begin_gap(standing.member) });
-        } else if view.asked_at >= view.quiet_since + STRANDED_MILLIS {
+        } else if view.asked_at >= view.quiet_since + stranded_millis {
             // Marking the archive has shown that the store works, and no member has brought the entry since.
             next.begin_gap(standing.member);
         }
@@ -101,23 +134,22 @@ impl Archiver {
             || (now >= self.claims_again_at && view.asked_at >= due_at + ranks_turn)
     }
 
-    fn propose_runs(&self, view: &View, next: &mut Manifest) -> Pages {
-        let mut pages = Vec::new();
+    fn propose_runs(&self, view: &View, next: &mut Manifest, creation: &mut Creation) {
         if view.verdict != Verdict::Ours {
-            return pages;
+            return;
         }
         for run in self.runs.iter().map_while(|it| it.uploaded.clone()) {
             if !next.takes_run_from(run.first) {
                 break;
             }
+            creation.runs.push(run.clone());
             let (born, mut encoded) = (next.number, Vec::new());
             let spans = next.add_run(run, self.settings.page_spans, |page: Page| {
                 encoded.push(page.encode());
                 ObjectId::new(born, (self.settings.hash)(&encoded[encoded.len() - 1]))
             });
-            pages.extend(spans.into_iter().zip(encoded));
+            creation.pages.extend(spans.into_iter().zip(encoded));
         }
-        pages
     }
 
     fn propose_base(&self, view: &View, next: &mut Manifest, now: Now, standing: &Standing) {
@@ -140,12 +172,10 @@ impl Archiver {
             }
             BaseWork::Resting(_) if own.is_none() => {
                 // Others step in only if the writer keeps failing.
-                // A leader writes only until a follower relieves it, unless none can.
-                let is_settled = standing.leader != Some(standing.member)
-                    || standing.rank == 0
-                    || now.elapsed >= view.writer_since + LAG_MILLIS_MAX;
-                let is_first = is_backup || (self.is_writer(standing) && is_settled);
-                let wait = if is_first && next.basing.is_none() { 0 } else { BASING_MILLIS };
+                let is_first =
+                    is_backup || (self.is_writer(standing) && self.is_settled(view, now, standing));
+                let wait =
+                    if is_first && next.basing.is_none() { 0 } else { patience_for(next.basing) };
                 let is_free = wait == 0 || view.asked_at >= view.basing_since + wait;
                 let is_needed = is_first || next.lacks_base() || self.is_base_overdue(next, now);
                 if is_free && (is_backup || (is_ours && is_needed && self.is_base_due(next, now))) {
@@ -176,33 +206,26 @@ impl Archiver {
     }
 
     fn is_last_base_behind(&self, manifest: &Manifest, now: Now, intervals: u64) -> bool {
-        let mut bases = manifest.bases.iter().filter(|it| it.takes_runs());
+        let mut bases = manifest.usable_bases().filter(|it| it.takes_runs());
         let Some(last) = bases.clone().next_back() else { return false };
         let interval =
             self.settings.keep_millis.map_or(DAY_MILLIS, |keep| DAY_MILLIS.min(keep / 2));
         // A base that a wrong clock has dated far ahead would never grow old.
-        let taken_at = bases.rfind(|it| it.millis <= now.unix + DAY_MILLIS).unwrap_or(last).millis;
+        let taken_at = bases.rfind(|it| it.millis <= now.unix + interval).unwrap_or(last).millis;
+        let age = now.unix.saturating_sub(taken_at);
+        let is_outgrown = manifest.bytes_since_base / intervals
+            >= last.bytes.max(RUN_BYTES_PER_BASE_MIN)
+            && age >= self.settings.keep_millis.map_or(0, |keep| keep / BASES_MAX);
         manifest.next.is_some_and(|next| next > last.index + 1)
-            && (manifest.bytes_since_base / intervals >= last.bytes.max(RUN_BYTES_PER_BASE_MIN)
-                || now.unix.saturating_sub(taken_at) / intervals >= interval)
+            && (is_outgrown || age / intervals >= interval)
     }
+}
 
-    pub(super) fn is_pruning_due(&self, manifest: &Manifest, now: Now) -> bool {
-        let interval =
-            self.settings.keep_millis.map_or(DAY_MILLIS, |keep| DAY_MILLIS.min(keep / 4));
-        manifest.number > 0 && now.unix.abs_diff(manifest.pruned_at) >= interval
-    }
-
-    /// Age is counted from the earlier of this member's clock and the archive's last time, which is a leader's. So one
-    /// clock that jumps ahead cannot prune everything.
-    fn propose_pruning(&self, next: &mut Manifest, now: Now) {
-        if self.sweep != SweepWork::Done(next.pruned_at) || !self.is_pruning_due(next, now) {
-            return;
-        }
-        next.pruned_at = now.unix;
-        if let (Some(keep), Some(last)) = (self.settings.keep_millis, next.last_time()) {
-            next.prune(now.unix.min(last).saturating_sub(keep));
-        }
+impl Creation {
+    /// That of a `manifest` which adds no object.
+    pub fn after(predecessor: &Manifest, manifest: Manifest) -> Self {
+        let (predecessor, pages, runs) = (predecessor.as_stored(), Vec::new(), Vec::new());
+        Self { manifest, pages, predecessor, runs, base: None, needs_room: false }
     }
 }
 
@@ -217,7 +240,7 @@ impl Manifest {
         let has_right = self.number == 0
             || claim.predecessors.contains(&self.cluster_id)
             || self.claim.as_ref().is_some_and(|earlier| claim.outbids(earlier));
-        let mut next = has_right.then(|| self.clone())?;
+        let mut next = has_right.then(|| self.as_stored())?;
         if !claim.is_planned {
             next.begin_gap(0);
         }

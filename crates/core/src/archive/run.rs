@@ -35,7 +35,8 @@ pub fn decode_run(bytes: Bytes, span: &Span) -> Option<Vec<Entry>> {
     (describe_run(&entries, span.object).as_ref() == Some(span)).then_some(entries)
 }
 
-pub(crate) fn decode_entries(mut bytes: Bytes, first: Index) -> Option<Vec<Entry>> {
+/// The entries in the bytes of a run that begins at `first`. Nothing is checked.
+pub fn decode_entries(mut bytes: Bytes, first: Index) -> Option<Vec<Entry>> {
     let mut entries = Vec::new();
     while bytes.has_remaining() {
         let (term, kind) = (Term(bytes.try_get_u64_le().ok()?), bytes.try_get_u8().ok()?);

@@ -123,13 +123,16 @@ fn a_gap_is_named_and_ends_with_the_next_base() {
     manifest.add_base(base(5, Some(1)));
     assert_eq!(manifest.gaps(), []);
     (manifest.next, manifest.anchor) = (None, None);
-    let open = [Gap { first_revision: 21, last_revision: None }];
+    let open = [Gap { first_revision: 21, last_revision: None, is_pending: false }];
     assert_eq!(manifest.gaps(), open);
     manifest.add_run(describe_run(&entries[30..60], OBJECT).unwrap(), 3, |_| OBJECT);
     assert!(manifest.lacks_base() && manifest.gaps() == open);
 
     manifest.add_base(base(40, Some(1)));
-    assert_eq!(manifest.gaps(), [Gap { first_revision: 21, last_revision: Some(39) }]);
+    assert_eq!(
+        manifest.gaps(),
+        [Gap { first_revision: 21, last_revision: Some(39), is_pending: false }]
+    );
     let base_for = |index| manifest.base_for(Index(index)).map(|it| it.index.0);
     assert_eq!(
         [4, 5, 20, 21, 39, 40, 60, 61].map(base_for),
@@ -169,7 +172,76 @@ fn a_base_from_a_fast_clock_neither_dates_the_archive_nor_ends_the_pruning() {
     assert_eq!(manifest.last_time(), Some(80));
 }
 
-/// The simulator never empties an archive.
+#[test]
+fn the_gaps_are_exactly_the_revisions_that_cannot_be_restored() {
+    for seed in 0..500 {
+        let mut rng = Rng::with_seed(seed);
+        let (mut manifest, _) = manifest_of(&history(&mut rng, 40)[..40]);
+        let (lost, born) = (rng.u64(1..60), rng.u64(0..8));
+        for born in 0..4 {
+            let object = Some(ObjectId::new(born, OBJECT.0));
+            manifest.add_base(Base { object, ..base(rng.u64(1..60), rng.bool().then_some(1)) });
+        }
+        manifest.holes.add_entries(Index(lost)..=Index(lost));
+        manifest.holes.add_base(born, Flaw::Broken);
+        let gives = |base: &Base, revision| {
+            let entries = base.index.0 + 1..=revision;
+            let has_entries = base.hash.is_some() && revision <= 40 && !entries.contains(&lost);
+            base.object.unwrap().born() != born
+                && (base.index.0 == revision || (!entries.is_empty() && has_entries))
+        };
+        let (gaps, first) = (manifest.gaps(), manifest.stretches()[0].first.0);
+        for revision in first..=manifest.bases[3].index.0.max(40) {
+            let is_in =
+                |it: &Gap| (it.first_revision..=it.last_revision.unwrap_or(99)).contains(&revision);
+            let is_restorable = manifest.bases.iter().any(|it| gives(it, revision));
+            assert_eq!(manifest.base_for(Index(revision)).is_some(), is_restorable);
+            assert_ne!(
+                gaps.iter().any(is_in),
+                is_restorable,
+                "seed {seed}: {revision} in {gaps:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_base_that_is_broken_or_lacks_values_replaces_no_better_one() {
+    let lacks = |values| Some(Flaw::LacksValues(values));
+    for (flaws, first_kept, base_for_the_present) in [
+        ([None, None, lacks(1)], 20, 20),
+        ([None, Some(Flaw::Broken), Some(Flaw::Broken)], 10, 10),
+        ([None, lacks(1), None], 30, 30),
+        ([lacks(1), lacks(1), lacks(2)], 20, 30),
+        ([Some(Flaw::Broken), lacks(1), lacks(1)], 30, 30),
+    ] {
+        let (mut manifest, _) = manifest_of(&history(&mut Rng::with_seed(1), 60)[..60]);
+        for (born, flaw) in (1..).zip(flaws) {
+            let object = Some(ObjectId::new(born, OBJECT.0));
+            manifest.add_base(Base { object, ..base(10 * born, Some(1)) });
+            flaw.into_iter().for_each(|it| manifest.holes.add_base(born, it));
+        }
+        manifest.prune(50);
+        let for_the_present = manifest.base_for(Index(60)).unwrap().index.0;
+        assert_eq!(
+            (manifest.bases[0].index.0, for_the_present),
+            (first_kept, base_for_the_present)
+        );
+    }
+}
+
+#[test]
+fn some_manifest_that_a_copy_has_listed_outlasts_that_copy() {
+    for (listed_at, copied_at) in [(2, 500), (10, 100_000), (5000, 9000), (13_000_000, 13_400_000)]
+    {
+        let pruned_through = Index(u64::from(listed_at > 10));
+        let newest = Manifest { number: copied_at, pruned_through, ..Manifest::default() };
+        let kept: Vec<_> = (1..=copied_at).filter(|it| !newest.is_dead_manifest(*it)).collect();
+        let last = kept.iter().rfind(|it| **it <= listed_at).unwrap();
+        assert!(kept.len() < 80 && listed_at - last <= copied_at - listed_at, "{kept:?}");
+    }
+}
+
 #[test]
 fn a_base_is_taken_again_if_the_archive_is_emptied_under_it() {
     let log = history(&mut Rng::with_seed(1), 9);
@@ -178,20 +250,27 @@ fn a_base_is_taken_again_if_the_archive_is_emptied_under_it() {
         [(Purpose::OneBase, 3000), (Purpose::Continuous, 15_000), (Purpose::Continuous, 50_000)]
     {
         let hash = Box::new(|_: &[u8]| OBJECT.0);
-        let mut archiver =
-            Archiver::new(Settings { purpose, process: 1, keep_millis: None, page_spans: 3, hash });
+        let mut archiver = Archiver::new(Settings {
+            purpose,
+            process: 1,
+            keep_millis: None,
+            page_spans: 3,
+            trail: Trail::default(),
+            hash,
+        });
         let (log_first, committed, tidemark) = (Index(1), Index(9), Index(9));
         let standing = Standing { cluster_id: 1, member: 1, ..Standing::default() };
         let standing = Standing { log_first, committed, tidemark, ..standing };
         let mut stored = Some(Manifest { number: 1000, cluster_id: 1, ..Manifest::default() });
         let (mut upload, mut uploads) = (None, 0);
         for elapsed in (0..200_000).step_by(25) {
-            let now = Now { elapsed, unix: elapsed };
+            let now = Now { elapsed, unix: elapsed, node_ahead: 0 };
             for action in archiver.poll(now, standing) {
                 let event = match action {
                     Action::Look => Event::Found(stored.clone()),
                     Action::HashEntry(_) => Event::Hashed(hash_9),
-                    Action::Create(manifest, _) => {
+                    Action::Create(creation) => {
+                        let manifest = creation.manifest;
                         if manifest.number == stored.as_ref().map_or(0, |it| it.number) + 1 {
                             stored = Some(manifest);
                         }

@@ -2,10 +2,20 @@
 
 use tidemark_mutant::mutant;
 
-use super::manifest::Manifest;
+use super::manifest::{Anchor, Basing, Manifest, Span};
+use super::trail::Trail;
 
 /// A basing that is not seen to be renewed for this long is lost.
 pub(super) const BASING_MILLIS: u64 = 20_000;
+/// A long one may be silent for so much more for each manifest that it has lasted, which is at most a quarter of its age.
+const BASING_MILLIS_PER_MANIFEST: u64 = 50;
+const BASING_MILLIS_MAX: u64 = 30 * 60 * 1000;
+
+/// For how long others wait for the silent taker of a base. After hours of upload, its restart is worth waiting for.
+pub(super) fn patience_for(basing: Option<Basing>) -> u64 {
+    let manifests = basing.map_or(0, |it| it.renewed.saturating_sub(it.born));
+    manifests.saturating_mul(BASING_MILLIS_PER_MANIFEST).clamp(BASING_MILLIS, BASING_MILLIS_MAX)
+}
 
 /// The last manifest that was looked at, and since when this process has seen its parts as they are.
 pub(super) struct View {
@@ -46,7 +56,7 @@ impl View {
         let is_judged =
             |it: &&Self| is_same_anchor && !it.needs_hash && it.verdict != Verdict::Trimmed;
         let (verdict, needs_hash) = match (before.filter(is_judged), before) {
-            _ if manifest.anchor.is_none() => (Verdict::Ours, false),
+            _ if manifest.anchor.is_none() && manifest.spans.is_empty() => (Verdict::Ours, false),
             (Some(judged), _) => (judged.verdict, false),
             (_, Some(it)) if it.verdict == Verdict::Other => (Verdict::Other, true),
             _ => (Verdict::Open, true),
@@ -69,13 +79,33 @@ impl View {
         }
     }
 
+    /// The last sample of the `trail` that the runs have, and its span.
+    pub fn sample_to_compare(&self, trail: &Trail) -> Option<(Anchor, &Span)> {
+        mutant!(ForgetOwnHistory => return None);
+        let samples = trail.samples().iter().filter(|it| !self.manifest.is_dead_span(it.index));
+        let mut pairs =
+            samples.flat_map(|sample| self.manifest.spans.iter().map(move |it| (*sample, it)));
+        pairs.rfind(|(sample, span)| (span.first..=span.last.index).contains(&sample.index))
+    }
+
+    /// Takes the verdict of a sample, if the log has dropped the anchor, or a gap has left none.
+    pub fn judge_by_sample(&mut self, own: u64, theirs: Option<u64>) {
+        self.judge(None);
+        mutant!(ContinueAnotherHistory => return);
+        if theirs.is_some_and(|it| it != own) {
+            self.verdict = Verdict::Other;
+        }
+    }
+
     /// Compares the anchor with the `own` hash of that entry.
     ///
     /// A cluster's VMs are cloned, and both copies go on. If each added its runs, a restore would get the first half of one
     /// history and the second half of the other.
     pub fn judge(&mut self, own: Option<u64>) {
-        let theirs = self.manifest.anchor.expect("there is an anchor to judge").hash;
         (self.ahead_since, self.needs_hash) = (None, false);
+        let Some(Anchor { hash: theirs, .. }) = self.manifest.anchor else {
+            return self.verdict = Verdict::Ours;
+        };
         mutant!(ContinueAnotherHistory => return self.verdict = Verdict::Ours);
         self.verdict = match own {
             // Otherwise the log would drop the evidence of a fork, and this member would take over after a gap.

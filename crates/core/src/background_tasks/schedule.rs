@@ -40,6 +40,11 @@ pub trait BackgroundTask: Send {
     /// Called at each tick on every node that is not stopping, so that a new leader need not begin afresh.
     fn observe(&mut self, moment: Moment);
 
+    /// Called in each round of the leader, with its last committed entry. Returns whether it wants to be polled before the next tick.
+    fn note_round(&mut self, _committed: Index) -> bool {
+        false
+    }
+
     /// How many requests it may have under way.
     fn requests_max(&self) -> usize {
         1
@@ -84,6 +89,13 @@ impl BackgroundTasks {
 
     pub fn tick(&mut self, moment: Moment) {
         self.slots.iter_mut().for_each(|slot| slot.background_task.observe(moment));
+    }
+
+    /// Returns whether any wants to be polled.
+    pub fn note_round(&mut self, committed: Index) -> bool {
+        self.slots
+            .iter_mut()
+            .fold(false, |wants, it| it.background_task.note_round(committed) | wants)
     }
 
     /// Returns the requests that the leader should route. Each must be answered.

@@ -224,7 +224,9 @@ impl<C: Client> Core<C> {
     /// Appends everything that the host must now do to `outputs`.
     pub fn poll(&mut self, outputs: &mut Vec<Output>) {
         self.poll_calls();
-        if self.router.outbox().has_background_task_answers() {
+        let is_task_due = self.replica.is_leader()
+            && self.background_tasks.note_round(self.replica.committed().index);
+        if is_task_due || self.router.outbox().has_background_task_answers() {
             self.poll_background_tasks();
             self.poll_calls();
         }

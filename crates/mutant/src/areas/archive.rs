@@ -21,6 +21,18 @@ macro_rules! archive {
             AddBaseWithoutBasing,
             /// A failure is forgotten only when work of its kind succeeds, so an idle cluster keeps its alarm.
             KeepAlarmForEver,
+            /// A manifest names runs that went to the folder under a mount point.
+            AddUnshownRuns,
+            /// Nobody looks for the objects that a manifest names, so a lost run stays unnoticed.
+            BelieveManifest,
+            /// Pruning gives up a whole base for one that is broken or lacks values.
+            PruneLastGoodCopy,
+            /// Age is counted by the pruner's clock alone.
+            PruneByOneClock,
+            /// A backup prunes the members' archive by its own setting.
+            BackupPrunesForMembers,
+            /// A clone whose log has dropped the archive's last entry takes the archive over.
+            ForgetOwnHistory,
         } }
     };
 }

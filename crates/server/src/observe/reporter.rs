@@ -189,6 +189,7 @@ impl StatusReporter {
 
         self.describe_comparison(replica, &mut status);
 
+        status.time_of_day_ms = tidemark_archive::unix_millis();
         status.archive.clone_from(&self.sources.archive.lock());
         status.warnings.extend(status.archive.as_ref().and_then(|it| it.alarm.clone()));
 

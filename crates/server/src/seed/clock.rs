@@ -64,7 +64,7 @@ pub fn check_against_archive(base_millis: u64, now: SystemTime) -> Result<(), No
     {
         return Err(refused(
             "this machine's clock is over a day behind the archive's base. The revisions of a restored cluster \
-             begin at the time of day, so set the clock right",
+             begin at the time of day, so set the clock right. If it is right, give --trust-clock",
         ));
     }
     Ok(())

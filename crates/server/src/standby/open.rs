@@ -22,6 +22,7 @@ use crate::formats::{self, Entries};
 use crate::open::Opened;
 use crate::seed::{self, LogFiles, StandbyRecord, Step, identity_in, refused};
 
+const ARCHIVE_WAIT_MAX: Duration = Duration::from_secs(20);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Examines the log, unless the directory holds something else than a standby's data.
@@ -70,7 +71,7 @@ pub(crate) fn restore_if_new(config: &Config) -> Result<(), NodeError> {
     }
     StandbyRecord { is_restoring: true, ..StandbyRecord::default() }.save(&config.data_dir)?;
     let restore = || {
-        let manifest = archive.manifest().map_err(unusable)?;
+        let manifest = archive.manifest_within(ARCHIVE_WAIT_MAX).map_err(unusable)?;
         let mut target = archive.target(&manifest, None).map_err(unusable)?;
         // Until a forced successor has a base, the archive ends with the old cluster's writes, of which some may be lost.
         if let Some(Claim { lineage, .. }) = &manifest.claim

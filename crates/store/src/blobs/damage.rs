@@ -271,6 +271,13 @@ impl Damage {
     }
 }
 
+/// What the bytes of a file `DAMAGE` say, and a hash of the ids of its missing values.
+pub(crate) fn damage_in(bytes: &[u8]) -> (DamageReport, u64) {
+    let (known, mut ids) = (KnownDamage::decode(bytes).unwrap_or_default(), Vec::new());
+    known.missing.keys().for_each(|id| put_id(&mut ids, *id, &[]));
+    (known.report(0), crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &ids))
+}
+
 impl KnownDamage {
     /// Reads the file in `directory`. If that is damaged itself, what it said has to be found again.
     pub fn load(disk: &dyn Disk, directory: &Path) -> Self {

@@ -75,8 +75,8 @@ pub(crate) use self::census::{
     Reference, Rows, Stream, check_rows_have_values, files_add_up_to, find_orphans, tally_in_turn,
 };
 pub(crate) use self::context::BlobContext;
-pub(crate) use self::damage::DAMAGE_FILE;
 pub use self::damage::DamageReport;
+pub(crate) use self::damage::{DAMAGE_FILE, damage_in};
 pub(crate) use self::file::BlobRead;
 pub(crate) use self::list::{BlobList, LIST_FILE};
 pub(crate) use self::lister::{TakeValue, ValueSource};

@@ -11,6 +11,7 @@ use tidemark_kv::{Quarantine, Span, Table};
 use tidemark_log::Index;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::blobs::DamageReport;
 use crate::error::{At, StoreError};
 use crate::rows::rocks::Records;
 use crate::rows::rocks::layout;
@@ -34,6 +35,36 @@ pub struct KeySpan {
     pub last: Option<Bytes>,
     /// Whether all that may be lost is the row of a large delete, whose keys are then back, or the list of earlier spans.
     pub is_for_large_deletes: bool,
+}
+
+/// All that a backup is known to lack. Every kind of backup is judged by this.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// It counts the values that were lost when the backup was made.
+    pub damage: DamageReport,
+    /// Where rows could not be read, then or before.
+    pub spans: Vec<KeySpan>,
+    /// Whether a rescue has dropped all users and roles.
+    pub has_lost_users: bool,
+}
+
+impl Losses {
+    /// Whether the backup lacks nothing.
+    pub fn is_empty(&self) -> bool {
+        self.damage.missing_values == 0 && self.spans.is_empty() && !self.has_lost_users
+    }
+
+    /// The words for its lost values, if it has any.
+    pub fn of_values(&self) -> Option<String> {
+        let DamageReport { missing_values: count @ 1.., revisions, .. } = &self.damage else {
+            return None;
+        };
+        let revisions: Vec<_> = revisions.iter().map(ToString::to_string).collect();
+        Some(format!(
+            "{count} damaged values, such as those put at revision {}",
+            revisions.join(", ")
+        ))
+    }
 }
 
 impl KeySpan {

@@ -72,13 +72,13 @@ impl Store {
         let held = Held { values: values.as_ref(), rows: None, backup: None };
         let fetch = || fetch(&receiver, (donors, Fetcher::Sink), plan, held, &factory);
         let stored = with_a_listed_checkpoint(fetch).and_then(|staged| {
-            StoredBackup::of_database(
-                (&staged.files, staged.listing),
-                base,
-                &*sink,
-                receiver.deleter(),
-            )
-            .inspect_err(|_| _ = receiver.deleter().delete(&staged.files))
+            let losses = Backup::on(None, staged.files.clone(), staged.listing.clone()).losses();
+            let send = |losses| {
+                sink.note_losses(losses);
+                let database = (&*staged.files, staged.listing);
+                StoredBackup::of_database(database, base, &*sink, receiver.deleter())
+            };
+            losses.and_then(send).inspect_err(|_| _ = receiver.deleter().delete(&staged.files))
         });
         // Links that wait there would keep the tables which the donor goes on to replace.
         drop(receiver);

@@ -21,7 +21,7 @@ use crate::files::checksum::FileInfo;
 use crate::files::directory::StateDirectory;
 use crate::files::durable;
 use crate::files::objects::is_blob_file;
-use crate::repair::loss::{KeySpan, LostValue, recorded_gaps, unreleased_spans};
+use crate::repair::loss::{KeySpan, Losses, LostValue, recorded_gaps, unreleased_spans};
 use crate::repair::readable::ReadableState;
 use crate::rows::rocks::layout::row_key;
 use crate::rows::rocks::options::block_cache;
@@ -60,7 +60,7 @@ impl Backup {
         Ok(Self::on(None, path.to_owned(), listing))
     }
 
-    pub(super) fn on(objects: Option<Arc<dyn Disk>>, path: PathBuf, listing: Listing) -> Self {
+    pub(crate) fn on(objects: Option<Arc<dyn Disk>>, path: PathBuf, listing: Listing) -> Self {
         Self { path, listing, objects, read_back: ReadBack::default() }
     }
 
@@ -197,6 +197,12 @@ impl Backup {
     /// The path to give RocksDB, which spins for ever on some damaged MANIFESTs.
     fn with_sound_manifest(&self) -> Result<&Path, StoreError> {
         ManifestRepair::needed(&self.path).map(|_| self.path())
+    }
+
+    /// All that it is known to lack.
+    pub fn losses(&self) -> Result<Losses, StoreError> {
+        let (spans, has_lost_users) = (self.missing_spans()?, self.has_lost_users()?);
+        Ok(Losses { damage: self.damage(), spans, has_lost_users })
     }
 
     /// The values in it that were lost when it was made.

@@ -6,17 +6,19 @@
 //!
 //! The files are exactly those of a backup in a directory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_disk::{Disk, RealDisk};
 
 use super::backup::Backup;
 use super::listing::{Listing, is_of_blobs, is_table};
+use crate::blobs::{DAMAGE_FILE, DamageReport, damage_in};
 use crate::error::{At, StoreError};
 use crate::files::checksum::{CheckedFile, FileInfo, digest};
 use crate::files::deleter::FileDeleter;
@@ -73,6 +75,40 @@ impl StoredBackup {
     /// All that it needs. An earlier or a later backup may need some of these too.
     pub fn objects(&self) -> &[ObjectId] {
         &self.objects
+    }
+
+    /// Each of its objects, with its size.
+    pub fn sized_objects(&self) -> impl Iterator<Item = (ObjectId, u64)> {
+        self.files().flat_map(|(_, stub)| {
+            (0..stub.objects.len())
+                .map(move |place| (stub.objects[place], stub.len_of(place) as u64))
+        })
+    }
+
+    /// What is left as a base for the next backup, if these objects are `lost`. That backup fetches the files which had them.
+    pub fn without(&self, lost: &HashSet<ObjectId>) -> Option<Self> {
+        let (mut files, mut objects) = (Vec::new(), Vec::new());
+        for (file, stub) in self.files() {
+            if !stub.objects.iter().any(|it| lost.contains(it)) {
+                files.push(file.clone());
+                objects.extend(stub.objects);
+            } else if is_of_blobs(&file.name) && !is_blob_file(&file.name) {
+                // It says what the blob files hold.
+                return None;
+            }
+        }
+        Some(Self { listing: Listing { files, ..self.listing }, objects })
+    }
+
+    /// The values that were lost when it was made, and a number that is the same for backups which lack the same ones.
+    pub fn damage<E>(
+        &self,
+        read: impl Fn(&ObjectId) -> Result<Bytes, E>,
+    ) -> Result<(DamageReport, u64), E> {
+        let objects =
+            self.files().filter(|it| it.0.name == DAMAGE_FILE).flat_map(|it| it.1.objects);
+        let parts = objects.map(|it| read(&it)).collect::<Result<Vec<_>, E>>()?;
+        Ok(damage_in(&parts.concat()))
     }
 
     /// Fetches its tables into a directory under `work`, apart from those that an earlier call has left. Its values

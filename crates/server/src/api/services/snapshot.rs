@@ -90,9 +90,9 @@ async fn send(service: &Service, replies: &mut Replies) -> Result<(), Failure> {
         }
         Ok(())
     };
-    tokio::try_join!(write, pass_on)?;
-    // As for `tidemark backup`, one that lacks a value is kept, and does not count as good.
-    if service.backend.store.damage().missing_values == 0 {
+    let (losses, ()) = tokio::try_join!(write, pass_on)?;
+    // As for `tidemark backup`, one that lacks anything is kept, and does not count as good.
+    if losses.is_empty() {
         service.metrics.note_backup();
     }
     Ok(())

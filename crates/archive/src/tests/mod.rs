@@ -1,5 +1,7 @@
 //! An archive in a directory, of a ledger that is only a list of entries. `crates/cli/tests` has real nodes, and S3.
 
+mod losses;
+
 use std::fs;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -62,18 +64,22 @@ fn marked_puts(times: &[u64]) -> Vec<Entry> {
     model.log
 }
 
+fn config_of(archive: &Path, purpose: Purpose) -> WriterConfig {
+    WriterConfig {
+        location: Location::Directory(archive.to_owned()),
+        seal: Seal::default(),
+        purpose,
+        keep: None,
+        work: archive.with_extension("work"),
+        run_bytes_max: 1,
+        store: StoreConfig::small(),
+    }
+}
+
 fn archive_of(log: Vec<Entry>, seal: &Seal) -> (TempDir, Archive) {
     let dir = tempfile::tempdir().unwrap();
     let (location, last) = (Location::Directory(dir.path().to_owned()), log.len() as u64);
-    let config = WriterConfig {
-        location: location.clone(),
-        seal: seal.clone(),
-        purpose: Purpose::Continuous,
-        keep: None,
-        work: dir.path().join("work"),
-        run_bytes_max: 1,
-        store: StoreConfig::small(),
-    };
+    let config = WriterConfig { seal: seal.clone(), ..config_of(dir.path(), Purpose::Continuous) };
     Writer::open(config).unwrap().run(Arc::new(Listed(log)), |archiver, now| {
         assert_eq!(archiver.failures().next(), None);
         (archiver.report(now).archived_index == last).then_some(())
@@ -130,15 +136,7 @@ fn base_after_declines(declines: u64, on_decline: fn(&Path)) -> (bool, u64) {
     let (log, declines, given_values) = (Listed(model.log), declines.into(), 0.into());
     let on_decline = Box::new(move || on_decline(&path));
     let ledger = Arc::new(Declining { log, store, declines, on_decline, given_values });
-    let config = WriterConfig {
-        location: location.clone(),
-        seal: Seal::default(),
-        purpose: Purpose::OneBase,
-        keep: None,
-        work: dir.path().join("work"),
-        run_bytes_max: 1,
-        store: StoreConfig::small(),
-    };
+    let config = config_of(&dir.path().join("archive"), Purpose::OneBase);
     let is_added = Writer::open(config).unwrap().run(ledger.clone(), |archiver, _| {
         archiver.base_in_archive().map(|_| true).or(archiver.failures().next().map(|_| false))
     });
