@@ -43,7 +43,7 @@ fn drop_old_starts(identity: &mut Identity) {
     let starts = &mut identity.starts;
     let surplus = starts.len().saturating_sub(STARTS_USUAL);
     mutant!(RestartsAcquit => return drop(starts.drain(..surplus)));
-    let covered = starts.partition_point(|it| it.opens + 1 < identity.witnessed_open);
+    let covered = starts.partition_point(|it| Some(it.opens + 1) < identity.witnessed_open);
     starts.drain(..surplus.min(covered));
     if starts.len() > STARTS_MAX {
         starts.remove(0);
@@ -62,9 +62,9 @@ pub(crate) fn note_if_witnessed(cx: &mut Context) {
     let has_saved = |voter: &&Member| {
         voter.disk == cx.disk() || cx.peers.latest(voter).is_some_and(|it| it.has_saved_start)
     };
-    let is_news = cx.identity.witnessed_open < cx.identity.opens && !cx.has_withdrawn();
+    let is_news = cx.identity.witnessed_open < Some(cx.identity.opens) && !cx.has_withdrawn();
     if is_news && cx.membership().voters().filter(has_saved).count() >= cx.membership().majority() {
-        cx.identity.witnessed_open = cx.identity.opens;
+        cx.identity.witnessed_open = Some(cx.identity.opens);
         let is_urgent = cx.identity.starts.len() > STARTS_USUAL;
         cx.request_save(if is_urgent { Urgency::Prompt } else { Urgency::Lazy });
     }

@@ -157,8 +157,8 @@ pub struct Identity {
     #[serde(default)]
     pub(crate) starts: Vec<DurableProgress>,
     /// The last of its opens whose start a majority is known to have saved.
-    #[serde(default)]
-    pub(crate) witnessed_open: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) witnessed_open: Option<u64>,
     /// Since when on the machine's monotonic clock no majority has answered, while it is confirmed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) out_of_touch_since: Option<u64>,
@@ -260,7 +260,7 @@ impl Identity {
             witnessed: BTreeMap::new(),
             reported: BTreeMap::new(),
             starts: Vec::new(),
-            witnessed_open: 0,
+            witnessed_open: None,
             out_of_touch_since: None,
             clocks: Clocks::default(),
             last_opening: None,
