@@ -12,4 +12,4 @@
 
 **Tests** `a_late_write_neither_ends_a_hold_nor_takes_the_lock_for_nobody`, with the mutant `JoinAfterRetryHasLeft`.
 
-**Cost** A `Lock` takes a linearizable read and a round trip to its client more, and a `Campaign` the read. A leader keeps 128 KiB once it has seen a contender, and decodes the effects of each entry that attaches a key to a lease.
+**Cost** A `Lock` takes a linearizable read and a round trip to its client more, and a `Campaign` the read. A leader keeps 192 KiB once it has seen a contender, and decodes the effects of each entry that attaches a key to a lease.

@@ -16,7 +16,7 @@ For a key that exists, the condition is its `mod_revision`. An absent key has no
 | Leave a marker key at each release | Clients would see it, and a plain delete leaves none |
 | Search the undo records | A leader that is short of space has none, and the unapplied entries need a second search |
 | Remember deletions in the sequencer | A large delete does not list its keys, so each round of a sweep would refuse all joins |
-| **Remember puts of contenders' keys in the sequencer** | Chosen. 16,384 hashed slots. A collision or a new term only makes the call read again |
+| **Remember puts of contenders' keys in the sequencer** | Chosen. 8,192 slots, each with its last key's hash. A displacement or a new term only makes the call read again. With a revision alone in each slot, one busy key could have starved a distant client |
 
 The join says "`mod_revision` is 0, and is below R + 1". That is a valid transaction for every release, so it needs no cluster version, and passes through old followers and standbys. An old leader just does not protect it.
 

@@ -11,20 +11,31 @@ use crate::ops::contender::is_contender_key;
 use crate::state::changed_rows::Change;
 use crate::{Effects, Table};
 
-/// Keys share the slots. A join that is refused for another key's put only reads again.
-const SLOTS: u64 = 1 << 14;
+/// A join that is refused because other keys have displaced its own only reads again.
+const SLOTS: u64 = 1 << 13;
 
 #[derive(Debug)]
 pub(crate) struct Contenders {
     /// Nothing is known of the entries up to this one, which are of earlier terms.
     unknown_through: Index,
-    /// The last put of any key of each slot. It is empty until the first.
-    put_at: Vec<Index>,
+    /// It is empty until the first put.
+    slots: Vec<Slot>,
+    /// No client can choose keys that keep displacing another's.
+    hasher: foldhash::quality::RandomState,
+}
+
+/// The key of a slot that was put last. However often that happens, it holds up no join of the slot's other keys.
+#[derive(Clone, Copy, Debug, Default)]
+struct Slot {
+    hash: u64,
+    put_at: Index,
+    /// The last put of any other key of the slot.
+    displaced_at: Index,
 }
 
 impl Contenders {
     pub fn after(unknown_through: Index) -> Self {
-        Self { unknown_through, put_at: Vec::new() }
+        Self { unknown_through, slots: Vec::new(), hasher: <_>::default() }
     }
 
     /// Notes the next entry. Only one that attaches a key to a lease is decoded.
@@ -37,18 +48,42 @@ impl Contenders {
             if let (Table::Keys, Some((meta, _))) = (effect.table, effect.content)
                 && is_contender_key(&effect.key, meta.lease)
             {
-                self.put_at.resize(SLOTS as usize, Index(0));
-                self.put_at[slot_of(&effect.key)] = index;
+                self.note_put(&effect.key, index);
             }
         }
     }
 
+    fn note_put(&mut self, key: &[u8], put_at: Index) {
+        self.slots.resize(SLOTS as usize, Slot::default());
+        let hash = self.hasher.hash_one(key);
+        let slot = &mut self.slots[(hash % SLOTS) as usize];
+        let displaced_at = if slot.hash == hash { slot.displaced_at } else { slot.put_at };
+        *slot = Slot { hash, put_at, displaced_at };
+    }
+
     /// No later entry has put `key`.
     pub fn unused_since(&self, key: &[u8]) -> Index {
-        self.unknown_through.max(self.put_at.get(slot_of(key)).copied().unwrap_or_default())
+        let hash = self.hasher.hash_one(key);
+        let slot = self.slots.get((hash % SLOTS) as usize).copied().unwrap_or_default();
+        self.unknown_through.max(if slot.hash == hash { slot.put_at } else { slot.displaced_at })
     }
 }
 
-fn slot_of(key: &[u8]) -> usize {
-    (foldhash::quality::FixedState::default().hash_one(key) % SLOTS) as usize
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_put_is_forgotten_and_a_busy_key_counts_against_no_other() {
+        let mut contenders = Contenders::after(Index(0));
+        let keys = || (1..=20 * SLOTS).map(|number| (number.to_be_bytes(), Index(number)));
+        for (key, index) in keys() {
+            contenders.note_put(&key, index);
+        }
+        let last = Index(20 * SLOTS);
+        contenders.note_put(b"busy", last + 1);
+        contenders.note_put(b"busy", last + 2);
+        assert!(keys().all(|(key, index)| (index..=last).contains(&contenders.unused_since(&key))));
+        assert_eq!(contenders.unused_since(b"busy"), last + 2);
+    }
 }
