@@ -25,6 +25,8 @@ const GATHERING_MAX: Duration = Duration::from_millis(1);
 /// How often the node in use is judged, and how long it may be silent before the others are asked.
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const SILENCE_MAX: Duration = Duration::from_millis(200);
+/// A node that holds a write for so long counts as silent, whatever else it answers.
+const WRITE_DELAY_MAX: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause between two searches for a better node doubles up to this.
 const SEARCH_PAUSE_MAX: Duration = Duration::from_secs(5);
@@ -176,6 +178,10 @@ async fn serve(
     None
 }
 
+fn is_silent(stream: &Stream) -> bool {
+    stream.silence() > SILENCE_MAX || stream.write_delay() > WRITE_DELAY_MAX
+}
+
 /// Looks for a better node than the one in use.
 ///
 /// Silence alone is no reason to leave. A scan of a second would otherwise be begun at one node after another, and
@@ -224,7 +230,7 @@ impl Scout {
 
     /// Begins a search, if one is due.
     fn look(&mut self, used: &Stream) {
-        let is_silent = used.silence() > SILENCE_MAX;
+        let is_silent = is_silent(used);
         let ping = self.pinging.try_join_next().and_then(Result::ok).unwrap_or(Ping::Answered);
         self.ping = if is_silent { self.ping.max(ping) } else { Ping::Answered };
         let is_troubled = is_silent || used.was_unavailable;
@@ -260,7 +266,7 @@ impl Scout {
         let was_unavailable = std::mem::take(&mut used.was_unavailable);
         let has_lasted = std::mem::replace(&mut self.was_unavailable, was_unavailable);
         let found = found?;
-        if used.silence() > SILENCE_MAX && (self.ping != Ping::Answered || found.term > used.term) {
+        if is_silent(used) && (self.ping != Ping::Answered || found.term > used.term) {
             used.abandon_reads();
             return Some(found);
         }

@@ -39,6 +39,8 @@ pub(crate) struct Stream {
     sent: u64,
     /// Since when it has had open attempts, and no message.
     waits_since: Instant,
+    /// The number of one open write, and when it was sent.
+    timed_write: Option<(u64, Instant)>,
 }
 
 impl Stream {
@@ -55,6 +57,7 @@ impl Stream {
             open: HashMap::new(),
             sent: 0,
             waits_since: Instant::now(),
+            timed_write: None,
         })
     }
 
@@ -65,6 +68,11 @@ impl Stream {
     /// How long the node has owed an answer, and has sent nothing.
     pub fn silence(&self) -> Duration {
         if self.open.is_empty() { Duration::ZERO } else { self.waits_since.elapsed() }
+    }
+
+    /// How long one of its open writes has waited. A node that is cut off holds those, and still answers serializable reads.
+    pub fn write_delay(&self) -> Duration {
+        self.timed_write.map_or(Duration::ZERO, |(_, sent_at)| sent_at.elapsed())
     }
 
     pub fn send(&mut self, attempts: impl IntoIterator<Item = Attempt>) {
@@ -88,6 +96,9 @@ impl Stream {
                 );
                 attempt.request.encode(&mut message);
                 options.encode_raw(&mut message);
+                if !attempt.is_read {
+                    self.timed_write.get_or_insert((self.sent, now));
+                }
                 self.open.insert(self.sent, (attempt.outcome, attempt.is_read));
                 self.sent += 1;
             }
@@ -107,6 +118,7 @@ impl Stream {
         (self.is_leader, self.term) = (response.is_leader, response.raft_term);
         self.waits_since = Instant::now();
         for reply in response.replies {
+            self.timed_write.take_if(|(number, _)| *number == reply.number);
             let Some((caller, _)) = self.open.remove(&reply.number) else { continue };
             let _ = caller.send(match reply.reply {
                 Some(Reply::Error(it)) => {

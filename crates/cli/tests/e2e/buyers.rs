@@ -391,6 +391,28 @@ async fn the_client_leaves_a_follower_that_is_cut_off_from_the_others() {
     eventually("a put", async || client.put(put(KEY.to_owned(), 2)).await).await;
 }
 
+/// With this timeout the follower holds a write for longer than the test waits.
+#[tokio::test]
+async fn the_client_leaves_a_cut_off_follower_that_still_answers_its_serializable_reads() {
+    let (cluster, network) = Cluster::start_on_links("--election-timeout 6s").await;
+    let follower = cluster.follower().await;
+    let client = staying_client(&cluster, &[0, 1, 2].map(|it| (follower + it) % 3), false).await;
+    network.change_links_from(follower, |link| link.is_cut = true);
+    network.change_links_to(follower, |link| link.is_cut = true);
+    let read = pb::RangeRequest { key: KEY.into(), serializable: true, ..Default::default() };
+    let read_until_it_has_left = async {
+        while client.endpoint().as_ref() == Some(&cluster.nodes[follower].client) {
+            _ = client.range(read.clone()).await;
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = client.put(put(KEY.to_owned(), 1)) => panic!("it has waited for {outcome:?}"),
+        () = within_limit("the client to leave", read_until_it_has_left) => {}
+    }
+}
+
 #[test]
 fn the_record_of_a_repeated_lost_or_disowned_sale_fails_the_check() {
     let start = Instant::now();
