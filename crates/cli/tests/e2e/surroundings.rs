@@ -236,6 +236,24 @@ async fn root_creates_no_directory_where_a_users_link_leads() {
     assert!(!roots.join("planted").exists());
 }
 
+#[tokio::test]
+#[should_panic(expected = "root has followed the link")]
+async fn a_node_that_root_serves_in_a_users_folder_follows_no_link_of_that_user() {
+    let Some(mut cluster) = plan_in_a_users_folder() else {
+        panic!("root has followed the link wherever this test can run")
+    };
+    cluster.start_new("").await;
+    let (node, target) = (&cluster.nodes[0], cluster.dir.path().join("roots"));
+    let link = node.data_dir.join("USERS");
+    symlink(&target, &link).unwrap();
+    lchown(&link, Some(NOBODY), Some(NOBODY)).unwrap();
+    for line in ["user add root:secret", "auth enable"] {
+        crate::program::etcdctl(&node.client, line).await.unwrap();
+    }
+    eventually("the mark of users", async || fs::metadata(&link)).await;
+    assert!(!target.exists(), "root has followed the link");
+}
+
 /// Runs `tidemark` as on a kernel without Landlock. Returns whether it succeeded, and its errors.
 fn without_landlock(arguments: &str) -> (bool, String) {
     use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};

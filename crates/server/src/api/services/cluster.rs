@@ -97,7 +97,11 @@ async fn member_update(
 ) -> Result<pb::MemberUpdateResponse, Failure> {
     let peer_address = peer_address_in(&request.peer_urls, &service)?;
     // A leader of an earlier release could not decode the change.
-    if service.backend.status.membership().version < ClusterVersion::THIRD {
+    let membership = service.backend.status.membership();
+    if membership.cluster.is_none() {
+        return Err(Failure::Unavailable("this node has yet to find its cluster".to_owned()));
+    }
+    if membership.version < ClusterVersion::THIRD {
         return Err(Failure::Rejected(
             "MemberUpdate needs `tidemark upgrade finish` first".to_owned(),
         ));

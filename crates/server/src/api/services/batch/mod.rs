@@ -135,6 +135,8 @@ impl Stream<'_> {
     fn receive(&mut self, cx: &mut Context<'_>) -> Result<(), h2::Error> {
         while let Some(Poll::Ready(chunk)) = self.body.as_mut().map(|it| it.poll_data(cx)) {
             let Some(chunk) = chunk.transpose()? else {
+                // The connection's other calls need the window back.
+                self.release_window();
                 self.body = None;
                 break;
             };
