@@ -40,6 +40,7 @@ pub(crate) struct SharedStatus {
     published: Notify,
     /// The names of the standbys that this node feeds. Each lasts as long as its feed.
     fed: Mutex<Vec<Weak<str>>>,
+    published_at: Mutex<Option<Instant>>,
     /// From when on the status is too old to show that the node is ready.
     stale_at: Mutex<Option<Instant>>,
 }
@@ -57,6 +58,7 @@ impl SharedStatus {
         self.member_id.store(status.member_id, Relaxed);
         self.term.store(status.term, Relaxed);
         *self.status.lock() = status;
+        *self.published_at.lock() = Some(Instant::now());
         self.published.notify_waiters();
     }
 
@@ -196,8 +198,15 @@ impl SharedStatus {
         tidemark_core::first_version::serves_nothing(&self.membership.lock())
     }
 
+    /// A standby's lag includes the age of the status, which grows while it is paused or restarts in place.
     pub fn latest(&self) -> Status {
-        self.status.lock().clone()
+        let published_at = *self.published_at.lock();
+        let mut status = self.status.lock().clone();
+        let lag = status.standby.as_mut().and_then(|it| it.lag.as_mut());
+        if let Some((lag, published_at)) = lag.zip(published_at) {
+            *lag += published_at.elapsed();
+        }
+        status
     }
 
     pub fn is_ready(&self) -> bool {
@@ -236,6 +245,16 @@ mod tests {
         assert!(shared.has_serving_leader() && shared.leadership().0);
         shared.note_out(true, false);
         assert!(!shared.has_serving_leader() && !shared.leadership().0);
+    }
+
+    #[test]
+    fn a_standbys_lag_grows_while_its_status_is_not_renewed() {
+        use std::time::Duration;
+        let (shared, lag) = (SharedStatus::default(), Duration::from_millis(80));
+        let standby = tidemark_core::status::StandbyStatus { lag: Some(lag), ..Default::default() };
+        shared.publish(Status { standby: Some(standby), ..Status::default() });
+        std::thread::sleep(lag);
+        assert!(shared.latest().standby.unwrap().lag >= Some(2 * lag));
     }
 
     #[test]
