@@ -7,7 +7,7 @@
 **Cause.** Only an admission reserved a key. And the reservations were a new field of the standbys' row, which the earlier program drops when it rewrites that.
 
 **Fix.** The reservations have a row of their own, which the earlier program ignores. It also lists the shared keys, so a key that is neither is *unsettled*. The leader settles those once it has met every member: a key that a member has is shared, and any other is reserved.
-Every admission and removal settles them too, by the members that its node has met. A finding applies only to a key that is still unsettled, and an earlier leader takes it for a listing, so it can neither admit a standby again nor overrule root.
+An admission or a removal settles the keys of that standby too, by the members that its node has met. At first it settled all, and the tester of this fix showed that this shut out an absent member (`another-admission-shuts-out-an-absent-member`). A finding applies only to a key that is still unsettled, and an earlier leader takes it for a listing, so it can neither admit a standby again nor overrule root.
 
 Reserving every listed key at once was rejected. 5ba7ec97 let a standby have the members' key with no flag, and those members would have refused each other.
 

@@ -7,6 +7,7 @@
 **Cause.** Nothing looked at the archive before a cluster was created.
 
 **Fix.** The member that `init` asks first reads its archive's newest manifest. If that is some cluster's, the request counts as `--from-seed`, so an empty cluster is refused and a restore goes on.
+It looks again four times a second while `init` waits. Our first version looked once, and the tester of this fix mounted the archive afterwards (`init-looks-at-the-archive-only-once`).
 
 **Tests.** `init_makes_no_empty_cluster_beside_the_archive_of_another`, and the case `evidence-archive-beside-a-second-init`.
 

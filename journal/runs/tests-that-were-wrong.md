@@ -1134,3 +1134,6 @@ A whole submission failed CI because a scan over 40,000 tombstones once took und
 | `leases_survive_a_transfer_*` | A backup within 6 s | It checks that the lease outlived the backup, and otherwise takes another |
 | Three uses of `init --timeout` | A node that answers within 2 to 5 s | `init` must fail each time, and is run again only if that node gave no answer |
 | `a_fleet_on_many_hosts_outlasts_a_reboot_*` | A runner that starts within 8 s | It also waits for that runner's journal |
+
+A second reader found the first two weaker, since they no longer cancelled a delete or a count. They now do that too, and accept an early end of it, and the store's test charges a compare as well.
+That reader also widened the margins of the fleet's test and of `a_dark_site_that_starts_*`, and judged the five others on the list safe. `assert_undisturbed` still fails if a node stands still for an election timeout, which is also the sign of the bug that it looks for.

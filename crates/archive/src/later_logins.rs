@@ -16,6 +16,8 @@ pub struct LaterLogins {
     pub closed_at: Option<Index>,
     /// The first object that could not be read. The others have been read all the same.
     pub unread: Option<ArchiveError>,
+    /// Whether a later base has writes that no run has. Its users are not read, since that takes all of its tables.
+    pub has_gap: bool,
 }
 
 impl Archive {
@@ -27,6 +29,7 @@ impl Archive {
         restored: &Policy,
     ) -> LaterLogins {
         let (mut found, mut later) = (LaterLogins::default(), restored.clone());
+        let mut next = target + 1;
         for run in self.read_runs(&manifest.spans, target + 1..=Index(u64::MAX), AHEAD_BYTES_MAX) {
             let entries = match run {
                 Ok((_, entries)) => entries,
@@ -36,6 +39,8 @@ impl Archive {
                 }
             };
             for entry in entries.iter().filter(|it| it.index > target) {
+                found.has_gap |= entry.index != next;
+                next = entry.index + 1;
                 for effect in Effects::of(entry).flatten().filter(|it| it.table == Table::Auth) {
                     later.apply(&effect.key, effect.content.as_ref().map(|(_, value)| &value[..]));
                     let since = found.closed_at.unwrap_or(entry.index);
@@ -43,6 +48,7 @@ impl Archive {
                 }
             }
         }
+        found.has_gap |= manifest.bases.iter().any(|it| it.index >= next);
         found
     }
 }

@@ -214,7 +214,7 @@ impl Consent {
         if self.earlier_logins {
             return Ok(());
         }
-        let LaterLogins { closed_at, unread } = read();
+        let LaterLogins { closed_at, unread, has_gap } = read();
         if let Some(Index(revision)) = closed_at {
             return Err(format!(
                 "at revision {revision}, users were turned on or root's password was changed. The new cluster would \
@@ -222,9 +222,10 @@ impl Consent {
                  --earlier-logins, and then repeat that change before clients can connect. What has been copied is kept"
             ));
         }
-        if let Some(error) = unread {
+        let gap = has_gap.then(|| "only a base has them".to_owned());
+        if let Some(why) = unread.map(|it| it.to_string()).or(gap) {
             self.warn(format!(
-                "some later writes cannot be read ({error}). If those turned users on or changed root's password, repeat that"
+                "some later writes have not been read ({why}). If those turned users on or changed root's password, repeat that"
             ));
         }
         Ok(())

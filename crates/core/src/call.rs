@@ -73,7 +73,8 @@ impl Operation {
         matches!(self, Self::Kv(request) if request.is_wide())
     }
 
-    pub(crate) fn is_urgent(&self) -> bool {
+    /// Whether an overload must not stop it.
+    pub fn is_urgent(&self) -> bool {
         matches!(self, Self::Kv(request) if request.is_urgent())
     }
 

@@ -128,13 +128,13 @@ fn a_fleet_on_many_hosts_outlasts_a_reboot_and_its_merge_misses_nothing() {
             "fleet --clusters 2 --rate 100 --seconds 16 --heal-seconds 15 --read-seconds 15 \
              --hosts {hosts} --place {place} \
              --start-at {}",
-            now.as_secs() + 2
+            now.as_secs() + 6
         );
         let mut command = runner(&out.join(format!("host-{place}")), &arguments);
         command.arg("--data").arg(out.join("data")).spawn().unwrap()
     };
     let mut machines: Vec<_> = (0..6).map(start).collect();
-    std::thread::sleep(std::time::Duration::from_secs(8));
+    std::thread::sleep(std::time::Duration::from_secs(12));
     let journal = |place| out.join(format!("host-{place}/host-{place}.jsonl"));
     while !fs::read_to_string(journal(0)).is_ok_and(|it| it.contains("Started")) {
         assert!(machines[0].try_wait().unwrap().is_none(), "the first machine has not started");

@@ -80,9 +80,10 @@ const ENDLESS: (usize, usize) = (200_000, 2700);
 /// Its range begins with tombstones. Keys follow them, since a compaction may drop the tombstones at any time.
 #[tokio::test]
 async fn a_scan_over_tombstones_holds_up_no_write_and_ends_with_its_caller() {
-    let (mut cluster, client, term) = cluster("").await;
+    let (mut cluster, client, _) = cluster("").await;
     attack::put_many_keys(&client, 40_000 + ENDLESS.0).await.unwrap();
     attack::delete_many_keys(&client, 40_000).await.unwrap();
+    let term = cluster.nodes[cluster.leader().await].status().await.term;
     let scan = |times| attack::writing(attack::compare_all_keys(times));
     let (endless, other) = (scan(ENDLESS.1), connect(&cluster.nodes[0]));
 
@@ -104,6 +105,9 @@ async fn a_scan_over_tombstones_holds_up_no_write_and_ends_with_its_caller() {
             timeout(Duration::from_millis(100), client.txn(&endless)).await.unwrap_err();
             other.txn(&scan(1)).await.unwrap();
         }
+        // These may end early.
+        drop(timeout(Duration::from_millis(100), client.txn(&attack::delete_all_keys(2700))).await);
+        other.txn(&attack::delete_all_keys(1)).await.unwrap();
     })
     .await;
     assert_undisturbed(&mut cluster, term).await;
@@ -157,6 +161,9 @@ async fn reads_end_when_their_caller_hangs_up_or_their_deadline_passes() {
     for outcome in join_all((0..30).map(|_| impatient.txn(&endless))).await {
         assert!(matches!(outcome, Err(CallError::NoAnswer(_))), "{outcome:?}");
     }
+    // These may end early.
+    let counts = attack::count_all_keys(ENDLESS.1);
+    drop(join_all((0..30).map(|_| impatient.txn(&counts))).await);
     // The node has one thread for long reads, so this is answered only after the others.
     client.txn(&attack::compare_all_keys(1)).await.unwrap();
 

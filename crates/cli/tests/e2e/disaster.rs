@@ -173,9 +173,11 @@ async fn a_site_that_was_only_frozen_halts_when_it_wakes_and_never_answers_under
 async fn a_dark_site_that_starts_waits_for_a_successor_that_is_slow_to_answer() {
     let (cluster, mut dark) = go_on_without_a_site(Node::kill).await;
     cluster.nodes.iter().for_each(Node::freeze);
+    // It waits for four election timeouts, and could elect a leader within two.
+    dark.iter_mut().for_each(|it| it.flags += " --election-timeout 3s");
     dark.iter_mut().for_each(Node::start);
     let answer_late = async {
-        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
         cluster.nodes.iter().for_each(Node::thaw);
     };
     tokio::join!(assert_halt_before_selling(&dark), answer_late);

@@ -78,9 +78,10 @@ pub async fn init(endpoints: &str, flags: &str) -> Result<String, String> {
 pub async fn assert_init_gives_up(endpoints: &str, seconds: u32, words: &str) {
     eventually(words, async || {
         let said = init(endpoints, &format!("--timeout {seconds}")).await.unwrap_err();
-        let was_slow = said.contains(&format!("no answer from {endpoints}"));
+        let was_slow = said.contains(&format!("no answer from {endpoints}"))
+            || said.contains(&format!("{endpoints} may or may not have created"));
         assert!(was_slow || said.contains(words), "`{words}` is not in: {said}");
-        if was_slow { Err(said) } else { Ok(()) }
+        if said.contains(words) { Ok(()) } else { Err(said) }
     })
     .await;
 }

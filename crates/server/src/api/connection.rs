@@ -176,6 +176,7 @@ impl Turns {
             return Poll::Ready(Ok(()));
         }
         while !receiving.is_empty() && receiving.poll_next_unpin(cx).is_ready() {}
+        self.tables.note_received(socket.take_frame_count());
         if !self.tables.note_open(self.dispatcher.account.calls() + refused) {
             return Poll::Ready(Err(EVICTED));
         }

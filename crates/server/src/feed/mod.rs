@@ -3,6 +3,7 @@
 //! It runs on a thread of its own, which starts with the first standby. The rules are in [`tidemark_core::standby`].
 
 mod rations;
+mod relayed;
 mod session;
 mod source;
 

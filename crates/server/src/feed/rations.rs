@@ -1,6 +1,7 @@
 //! Bounds what the fetches of all standbys together take from their source: its checkpoints, and memory for replies.
 //!
-//! A request that must wait does so in the order of arrival, and its standby hears that the source is at work.
+//! A request that must wait does so in the order of arrival, and its standby hears that the source is at work. One that has
+//! waited long for a checkpoint is declined, so that its standby says why and asks its next source.
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 
 /// A store keeps eight checkpoints, and gives up one that is in use for a ninth. The others are for members and backups.
 const CHECKPOINTS_MAX: usize = 4;
+const WAIT_MAX: Duration = Duration::from_secs(5);
 /// How often the first in line looks for a checkpoint that has ended.
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 /// What one reply takes while it is read, encoded and framed.
@@ -38,25 +40,36 @@ impl Rations {
     /// Waits until `request` may be answered. `exists` says whether the store has a checkpoint.
     ///
     /// 24 standbys return together. If each got a checkpoint, it would end another's, and none would ever finish.
-    pub async fn take(&self, request: &StateRequest, exists: impl Fn(u64) -> bool) -> Ration<'_> {
+    pub async fn take(
+        &self,
+        request: &StateRequest,
+        exists: impl Fn(u64) -> bool,
+    ) -> Result<Ration<'_>, String> {
         match *request {
             StateRequest::Checkpoint(id, _) | StateRequest::RawFiles(id) if !exists(id) => {
-                let mut checkpoints = self.checkpoints.lock().await;
-                loop {
-                    checkpoints.retain(|id| exists(*id));
-                    if checkpoints.len() < CHECKPOINTS_MAX {
-                        break;
-                    }
-                    tokio::time::sleep(LOOK_INTERVAL).await;
-                }
-                checkpoints.push(id);
-                Ration { _line: Some(checkpoints), ..Ration::default() }
+                let line = tokio::time::timeout(WAIT_MAX, self.await_place(id, exists)).await;
+                let line = line.map_err(|_| {
+                    format!("{CHECKPOINTS_MAX} other standbys are fetching from it")
+                })?;
+                Ok(Ration { _line: Some(line), ..Ration::default() })
             }
-            StateRequest::Release(..) => Ration::default(),
+            StateRequest::Release(..) => Ok(Ration::default()),
             _ => {
                 let reply = self.replies.acquire().await.expect("it is never closed");
-                Ration { _reply: Some(reply), ..Ration::default() }
+                Ok(Ration { _reply: Some(reply), ..Ration::default() })
             }
+        }
+    }
+
+    async fn await_place(&self, id: u64, exists: impl Fn(u64) -> bool) -> MutexGuard<'_, Vec<u64>> {
+        let mut checkpoints = self.checkpoints.lock().await;
+        loop {
+            checkpoints.retain(|id| exists(*id));
+            if checkpoints.len() < CHECKPOINTS_MAX {
+                checkpoints.push(id);
+                return checkpoints;
+            }
+            tokio::time::sleep(LOOK_INTERVAL).await;
         }
     }
 }
@@ -72,11 +85,12 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_further_checkpoint_waits_until_one_has_ended_and_holds_up_no_running_fetch() {
+    async fn a_further_checkpoint_is_declined_until_one_has_ended_and_holds_up_no_running_fetch() {
         let (rations, made) = (Rations::new(0), RefCell::new(Vec::new()));
         let exists = |id| made.borrow().contains(&id);
         let checkpoint = |id| StateRequest::Checkpoint(id, Index(1));
-        let is_taken = |request| rations.take(&request, exists).now_or_never().is_some();
+        let is_taken =
+            |request| rations.take(&request, exists).now_or_never().is_some_and(|it| it.is_ok());
         for id in 0..CHECKPOINTS_MAX as u64 {
             assert!(is_taken(checkpoint(id)));
             made.borrow_mut().push(id);
@@ -86,8 +100,9 @@ mod tests {
         assert!(poll!(&mut waiting).is_pending());
         assert!(is_taken(checkpoint(0)), "a repeated request");
         assert!(is_taken(StateRequest::Piece { checkpoint: 0, file: 0, offset: 0 }));
+        assert!(waiting.await.is_err_and(|why| why.contains("other standbys")));
         made.borrow_mut().pop();
-        waiting.await;
+        assert!(is_taken(checkpoint(99)));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Serves one standby's link: its entries, its questions and its calls.
 //!
-//! A standby that stalls holds one batch of entries here, and the answers to its open calls. It is dropped if those grow large.
+//! A standby that stalls holds one batch of entries here, and the answers to its open calls. Large answers have their room reserved. It
+//! is dropped if the others add up to much.
 
 use std::io;
 use std::sync::atomic::AtomicUsize;
@@ -18,6 +19,7 @@ use tidemark_log::Mode;
 use tokio::sync::{Notify, SemaphorePermit, mpsc};
 use tokio::time::sleep;
 
+use super::relayed::ReplyRoom;
 use super::source::{Guest, Source};
 use crate::peer::standby_link::{StandbyLink, frame_of};
 
@@ -26,8 +28,6 @@ const STANDING_INTERVAL: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(1);
 /// No more entries are read for a standby while so much waits to be sent to it.
 const UNSENT_BYTES_MAX: usize = 256 << 10;
-/// The memory that an open call takes besides its request.
-const CALL_BYTES: usize = 1 << 10;
 /// A standby's calls count as this many connections, since they are those of many clients. Their numbers begin there.
 const CONNECTIONS: u64 = 8;
 const FIRST_CONNECTION: u64 = 1 << 62;
@@ -42,8 +42,8 @@ struct Session<'a> {
     unsent_bytes: AtomicUsize,
 }
 
-/// A frame that counts as unsent until it is dropped.
-struct Unsent<'a>(Bytes, &'a Session<'a>);
+/// A frame that counts as unsent until it is dropped, or that keeps the room which was reserved for it.
+struct Unsent<'a>(Bytes, &'a Session<'a>, Option<SemaphorePermit<'a>>);
 
 type Outgoing<'a> = mpsc::UnboundedSender<Unsent<'a>>;
 
@@ -55,7 +55,7 @@ impl AsRef<[u8]> for Unsent<'_> {
 
 impl Drop for Unsent<'_> {
     fn drop(&mut self) {
-        let Self(frame, session) = self;
+        let Self(frame, session, None) = self else { return };
         session.source.unsent_bytes.fetch_sub(frame.len(), Relaxed);
         if session.unsent_bytes.fetch_sub(frame.len(), Relaxed) >= UNSENT_BYTES_MAX {
             session.changed.notify_one();
@@ -89,7 +89,7 @@ pub(super) async fn run(
             }
             Message::Signal(Signal::Room(weight)) => session.feed.lock().add_room(weight),
             Message::Signal(Signal::Ask { .. }) | Message::Call { .. } => {
-                let place = source.requests.try_acquire_many(memory_for(&message)).ok();
+                let place = source.calls.admit(&message);
                 drop(requests.send((message, place)));
                 return Ok(());
             }
@@ -114,19 +114,11 @@ pub(super) async fn run(
     }
 }
 
-fn memory_for(message: &Message) -> u32 {
-    let request_bytes = match message {
-        Message::Call { attempt: Some((Operation::Kv(it), _)), .. } => it.encoded_len(),
-        _ => 0,
-    };
-    (CALL_BYTES + request_bytes) as u32
-}
-
 impl<'a> Session<'a> {
     fn send(&'a self, outgoing: &Outgoing<'a>, frame: Bytes) -> io::Result<()> {
         let own_bytes = self.unsent_bytes.fetch_add(frame.len(), Relaxed);
         let all_bytes = self.source.unsent_bytes.fetch_add(frame.len(), Relaxed);
-        drop(outgoing.send(Unsent(frame, self)));
+        drop(outgoing.send(Unsent(frame, self, None)));
         // One batch of entries is never the reason.
         if all_bytes > self.source.unsent_bytes_max && own_bytes > 16 * UNSENT_BYTES_MAX {
             return Err(io::Error::other("it does not read its replies"));
@@ -210,28 +202,40 @@ impl<'a> Session<'a> {
         loop {
             tokio::select! {
                 Some((request, place)) = arrived.recv() => open.push(self.answer(request, place)),
-                Some(answer) = open.next() => self.send(outgoing, frame_of(answer))?,
+                Some((answer, room)) = open.next() => match room {
+                    ReplyRoom::Reserved(room) => drop(outgoing.send(Unsent(frame_of(answer), self, Some(room)))),
+                    _ => self.send(outgoing, frame_of(answer))?,
+                },
                 else => return Ok(()),
             }
         }
     }
 
-    async fn answer(&self, request: Message, place: Option<SemaphorePermit<'_>>) -> Message {
+    async fn answer(
+        &self,
+        request: Message,
+        place: Option<SemaphorePermit<'_>>,
+    ) -> (Message, ReplyRoom<'a>) {
         match request {
             Message::Signal(Signal::Ask { id, age_max }) => {
                 let found = match place {
                     Some(_) => self.source.read_index(self.first_connection, age_max).await,
                     None => None,
                 };
-                Signal::ReadIndex { id, found }.into()
+                (Signal::ReadIndex { id, found }.into(), ReplyRoom::NotNeeded)
             }
             Message::Call { id, addressee, attempt } => {
                 let connection = self.first_connection + id % CONNECTIONS;
-                let answer = match place {
-                    Some(_) => self.relay(connection, addressee, attempt).await,
-                    None => Err(Failure::Overloaded),
+                let reply_bytes = attempt.as_ref().map_or(0, |(_, it)| it.reply_bytes);
+                let room = match place {
+                    Some(_) => self.source.calls.reserve_reply(reply_bytes).await,
+                    None => ReplyRoom::Refused,
                 };
-                Message::Answer { id, answer }
+                let answer = match room {
+                    ReplyRoom::Refused => Err(Failure::Overloaded),
+                    _ => self.relay(connection, addressee, attempt).await,
+                };
+                (Message::Answer { id, answer }, room)
             }
             _ => unreachable!("only these two are requests"),
         }

@@ -15,8 +15,9 @@ use tidemark_core::status::Role;
 use tidemark_log::{Entry, Index};
 use tidemark_replica::WatchLimit;
 use tidemark_scheduler::Class;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
+use super::relayed::RelayedCalls;
 use crate::api::backend::Backend;
 use crate::api::backend::users::Users;
 use crate::clock;
@@ -51,9 +52,8 @@ pub(super) struct Source {
     /// Each session holds a receiver.
     pub stopping: watch::Sender<bool>,
     pub sessions: AtomicU64,
-    /// The memory for the requests of all standbys, in bytes.
-    pub requests: Semaphore,
-    /// The size of all the frames that have yet to be sent, and the size beyond which a standby with many is dropped.
+    pub calls: RelayedCalls,
+    /// The size of all the frames without a reservation that have yet to be sent, and the size beyond which a standby with many is dropped.
     pub unsent_bytes: AtomicUsize,
     pub unsent_bytes_max: usize,
     threads: Arc<ReadThreads>,
@@ -70,7 +70,7 @@ impl Source {
             has_tls: config.client_tls.is_some() || config.peer_tls.is_some(),
             stopping: watch::Sender::new(false),
             sessions: 0.into(),
-            requests: Semaphore::new(2 * config.queue_bytes_max()),
+            calls: RelayedCalls::new(config.queue_bytes_max()),
             unsent_bytes: 0.into(),
             unsent_bytes_max: config.queue_bytes_max() + tidemark_kv::RESPONSE_BYTES_MAX,
             threads: Arc::default(),

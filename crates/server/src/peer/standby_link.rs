@@ -151,7 +151,7 @@ impl StandbyLink {
     }
 
     /// Answers such requests, for as long as `check` allows.
-    pub async fn give_state<Admission: Future>(
+    pub async fn give_state<Held, Admission: Future<Output = Result<Held, String>>>(
         self,
         (server, name): (&StateServer, &str),
         check: impl Fn(&StateRequest) -> io::Result<()>,

@@ -31,12 +31,12 @@ impl StateServer {
     /// Answers the requests on `stream`, for as long as `peer` is a member.
     pub async fn serve(&self, stream: Stream, peer: &Peer, purpose: Purpose) -> io::Result<()> {
         let check = |_: &_| self.check_partner(peer);
-        self.serve_while(stream, (&peer.name, purpose), check, |_| std::future::ready(())).await
+        self.serve_while(stream, (&peer.name, purpose), check, |_| std::future::ready(Ok(()))).await
     }
 
     /// Answers each request of the node with this `name` that passes `check`, both before and after the work.
-    /// The work waits for `admit`, whose outcome is kept until the reply has been sent.
-    pub(super) async fn serve_while<Admission: Future>(
+    /// The work waits for `admit`, whose outcome is kept until the reply has been sent. Its error declines the request.
+    pub(super) async fn serve_while<Held, Admission: Future<Output = Result<Held, String>>>(
         &self,
         mut stream: Stream,
         (name, purpose): (&str, Purpose),
@@ -53,8 +53,10 @@ impl StateServer {
                 tracing::info!("sending the state to {name}");
             }
             let work = async {
-                let admission = admit(request.clone()).await;
-                Ok((self.answer(request.clone(), purpose).await?, admission))
+                Ok(match admit(request.clone()).await {
+                    Ok(held) => (self.answer(request.clone(), purpose).await?, Some(held)),
+                    Err(why) => (framed(&StateReply::Declined(why).encode()), None),
+                })
             };
             let (reply, _admission) = while_saying_so(&mut stream, work, SILENCE_MAX).await?;
             check(&request)?;

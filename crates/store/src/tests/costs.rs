@@ -1,8 +1,9 @@
 //! What reading the store charges to a meter.
 
 use bytes::Bytes;
+use tidemark_etcd::pb::compare::{CompareResult, TargetUnion};
 use tidemark_etcd::pb::range_request::{SortOrder, SortTarget};
-use tidemark_etcd::pb::{DeleteRangeRequest, RangeRequest};
+use tidemark_etcd::pb::{Compare, DeleteRangeRequest, RangeRequest, TxnRequest};
 use tidemark_kv::{Context, Cost, Meter, Refusal, Request, read, read_within};
 
 use super::{History, Serial, contents, everything, open, put};
@@ -57,10 +58,21 @@ fn tombstones_are_charged_and_hide_no_key() {
 
     assert_eq!(contents(&store.view()).unwrap().len(), 5);
     model.assert_prefix(&store);
-    let meter = Meter::new(Cost { rows: 1000, ..Cost::UNLIMITED });
-    let all = Request::Range(everything());
-    assert_eq!(
-        read_within(&store.view(), &all, Context::default(), &meter),
-        Err(Refusal::TooCostly)
-    );
+    let RangeRequest { key, range_end, .. } = everything();
+    let result = CompareResult::Greater.into();
+    let compare = vec![Compare {
+        result,
+        key,
+        range_end,
+        target_union: Some(TargetUnion::Version(0)),
+        ..Compare::default()
+    }];
+    for all in [
+        Request::Range(everything()),
+        Request::Txn(TxnRequest { compare, ..TxnRequest::default() }),
+    ] {
+        let meter = Meter::new(Cost { rows: 1000, ..Cost::UNLIMITED });
+        let outcome = read_within(&store.view(), &all, Context::default(), &meter);
+        assert_eq!(outcome, Err(Refusal::TooCostly), "{all:?}");
+    }
 }

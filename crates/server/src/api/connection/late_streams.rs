@@ -24,12 +24,21 @@ pub(super) struct LateStreams {
     has_seen_pong: bool,
     /// What has come after that answer, and is ready for h2.
     filtered: Vec<u8>,
+    /// How many frames have begun since this was last taken.
+    pub frames: usize,
 }
 
 impl LateStreams {
     pub fn new() -> Self {
         let (head, filtered) = (Vec::new(), Vec::new());
-        Self { head, skipped_bytes: PREFACE.len(), last_stream: 0, has_seen_pong: false, filtered }
+        Self {
+            head,
+            skipped_bytes: PREFACE.len(),
+            last_stream: 0,
+            has_seen_pong: false,
+            filtered,
+            frames: 0,
+        }
     }
 
     /// Takes the next bytes from the client, and returns how many h2 may have as they are. It keeps the rest.
@@ -80,6 +89,7 @@ impl LateStreams {
             self.last_stream = self.last_stream.max(stream);
         }
         self.has_seen_pong |= self.head == LAST_PONG;
+        self.frames += 1;
         self.head.clear();
     }
 }

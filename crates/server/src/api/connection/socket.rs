@@ -139,6 +139,11 @@ impl Socket {
         self.0.lock().turn.has_more
     }
 
+    /// How many frames the client has sent since the last call.
+    pub(in crate::api) fn take_frame_count(&self) -> usize {
+        std::mem::take(&mut self.0.lock().late_streams.frames)
+    }
+
     /// Whether the kernel has yet to deliver more than a few small frames.
     pub(in crate::api) fn has_backlog(&self) -> bool {
         undelivered_bytes(tcp_of(&mut self.0.lock().stream)) > FEW_FRAMES_BYTES

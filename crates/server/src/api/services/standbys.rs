@@ -68,9 +68,10 @@ pub(super) async fn change_standbys(
 ) -> Result<Standbys, Failure> {
     let verb = if request.is_removal { "RemoveStandby" } else { "AddStandby" };
     let what = request.standby.as_ref().map(|it| format!("{verb} {:?}", it.name));
-    // A key that leaves the list unsettled would be free for good. So this does not wait to meet every member.
-    let request = if request.standby.is_some() {
-        let ChangeStandbys { found_own, found_shared, .. } = settling(backend).0;
+    let request = if let Some(standby) = &request.standby {
+        // Its earlier keys would leave the list unsettled, and be free for good. So those cannot wait for absent members.
+        let ChangeStandbys { mut found_own, found_shared, .. } = settling(&service.backend).0;
+        found_own.retain(|it| it.name == standby.name);
         // `Backend::check` refuses it unless that is so.
         ChangeStandbys { found_own, found_shared, is_own: !request.is_shared, ..request }
     } else {
