@@ -12,4 +12,4 @@ Carrying the later users into the seed was rejected. A restore may be meant to u
 
 **Tests.** `a_restore_undoes_neither_auth_enable_nor_roots_new_password_without_consent`, and the case `evidence-archive-has-auth-enable`, which now takes a refusal for a pass.
 
-**Cost.** A restore with `--until` reads all later runs, unless it has the flag. It cannot see a change within a gap or a damaged run, and a plain backup has no later runs.
+**Cost.** A restore with `--until` reads all later runs, unless it has the flag. It only warns of a gap, a damaged run or a later base that no run leads to, which is still open (`restore-undoes-auth-enable-*`). A plain backup has no later runs.

@@ -11,3 +11,5 @@
 **Tests.** `streams_that_the_node_has_ended_first_are_soon_forgotten`, `idle_connections_answer_for_the_frames_that_they_once_had_queued`, and the cases `ended-streams-outgrow-the-memory-limit` and `unread-replies-outgrow-the-memory-limit`. In those the node now takes 57 and 76 MiB.
 
 **Cost.** Two atomic operations for each frame, which were not timed. The late message of a refused call may get a reset of its own.
+
+**A third way.** The tester of this fix sent thousands of late frames in one write. `h2` queues a reset for each, with a stream of its own, and 354 such connections passed the limit again. The socket now counts the frames of each turn, and the most are charged too (`a_burst_of_frames_that_belong_to_no_call_is_charged`, `late-frames-*`).

@@ -81,14 +81,14 @@ impl Class {
             Self::State =>      ( 8.0,  32.0, 1.05, 0.7, None),
             Self::Collection => ( 4.0, 256.0, 1.15, 0.7, None),
             Self::Backup =>     (16.0, 256.0, 1.2,  0.7, Some(4.0)),
-            Self::Watch =>      ( 8.0, 128.0, 1.2,  0.7, Some(4.0)),
+            Self::Watch |
+            Self::Feed =>       ( 8.0, 128.0, 1.2,  0.7, Some(4.0)),
             Self::Scrub =>      ( 2.0,  64.0, 1.15, 0.5, Some(1.0)),
             Self::Deletion =>   (16.0, 128.0, 1.15, 0.7, None),
             Self::Recheck =>    ( 2.0,  64.0, 1.15, 0.5, None),
             Self::Tables =>     ( 4.0,  64.0, 1.15, 0.7, None),
             Self::Recount =>    ( 2.0,   2.0, 1.0,  1.0, None),
             Self::Proof =>      (32.0, 256.0, 1.2,  0.7, Some(32.0)),
-            Self::Feed =>       ( 8.0, 128.0, 1.2,  0.7, Some(4.0)),
         };
         Terms { floor: floor * MIB, resting: resting * MIB, growth, cut, weight }
     }

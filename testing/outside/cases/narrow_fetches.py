@@ -1,10 +1,21 @@
 """Standbys that fetch over a narrow link, beside one on a fast link."""
-from rig import PEER, Rig, by_role, capped_classes, control, now, require, sh, start, until
+import os
+import signal
+import time
+
+from rig import PEER, Rig, by_role, capped_classes, control, fill, flip, insist, now, require, serving, sh, start, until
 
 from cases import case
 
 from .standby_limits import DEFAULTS, fill_long_keys, is_ready
 from .standbys import MARKED, standby_of, status
+
+
+def narrow_link(mbit: int) -> None:
+    """Caps what the nodes with the wrapper `MARKED` receive from their sources."""
+    capped_classes(1, mbit)
+    sh("nft", f"table ip t {{ chain c {{ type filter hook output priority 0; meta skgid 4242 tcp dport {PEER} ct mark set 1; "
+       f"ct mark 1 tcp sport {PEER} meta priority set 0x10001; }}; }}")
 
 
 @case("narrow-fetches-keep-a-near-standby-out")
@@ -13,9 +24,7 @@ def narrow_fetches(rig: Rig) -> str:
     three members, of which two are idle once it has begun. It must serve within a minute, which is twenty times what it takes."""
     source, *others = nodes = by_role(rig.cluster(3, **DEFAULTS))
     fill_long_keys(source, 60_000)
-    capped_classes(1, 8)
-    sh("nft", f"table ip t {{ chain c {{ type filter hook output priority 0; meta skgid 4242 tcp dport {PEER} ct mark set 1; "
-       f"ct mark 1 tcp sport {PEER} meta priority set 0x10001; }}; }}")
+    narrow_link(8)
     far = [standby_of(rig, [source], f"far{i}", **DEFAULTS) for i in range(3 + rig.armed)]
     for n in far:
         n.wrapper = MARKED
@@ -33,3 +42,29 @@ def narrow_fetches(rig: Rig) -> str:
     words = f"after {now() - began:.0f} s it has {status(near).get('fetched_bytes', 0) >> 20} MiB, and {near.says()}"
     require(is_ready(near), words)
     return words
+
+
+@case("narrow-fetches-stop-a-standbys-repairs", memory="256MiB", count=5)
+@case("narrow-fetches-stop-a-standbys-repairs-default-memory", memory=None, count=12)
+def repairs(rig: Rig, memory: str | None, count: int) -> str:
+    """New standbys fetch 150 MB from a member, over one link of 20 Mbit/s (disarmed: none do). A standby on a fast link has two flipped
+    bits in its values. It must get those from that member, and serve them, within 10 s."""
+    source, = rig.cluster(1, memory_limit=memory)
+    fill(source, 8)
+    for i in range(100):
+        insist(source.etcd.put, f"scan/{i}", os.urandom(1_400_000))
+    [near] = serving(start([standby_of(rig, [source], "near")]))
+    near.stop(signal.SIGTERM)
+    for i in 5, 70:
+        flip(*near.find(i)[0])
+    narrow_link(20)
+    far = [standby_of(rig, [source], f"far{i}") for i in range(count * rig.armed)]
+    for n in far:
+        n.wrapper = MARKED
+    start(far)
+    time.sleep(8)
+    serving(start([near]))
+    began = now()
+    held = until(lambda: near.holds(8), 10)
+    require(held, f"after {now() - began:.0f} s a read gets {held}")
+    return f"it served them after {now() - began:.0f} s"

@@ -17,9 +17,12 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const REPLY_BYTES: usize = 4 << 20;
 /// The replies have one in so many bytes of `--memory-limit`.
 const MEMORY_DIVISOR: usize = 8;
+const REPAIRS_MAX: usize = 2;
 
 pub(super) struct Rations {
     replies: Semaphore,
+    /// A repair names no checkpoint. A client may be waiting for it, so it stands behind no fetch.
+    repairs: Semaphore,
     /// The standbys' checkpoints. It is locked by the first in line, until its own has been made.
     checkpoints: Mutex<Vec<u64>>,
 }
@@ -34,7 +37,11 @@ pub(super) struct Ration<'a> {
 impl Rations {
     pub fn new(memory_limit_bytes: usize) -> Self {
         let replies = (memory_limit_bytes / MEMORY_DIVISOR / REPLY_BYTES).max(2);
-        Self { replies: Semaphore::new(replies), checkpoints: Mutex::default() }
+        Self {
+            replies: Semaphore::new(replies),
+            repairs: Semaphore::new(REPAIRS_MAX),
+            checkpoints: Mutex::default(),
+        }
     }
 
     /// Waits until `request` may be answered. `exists` says whether the store has a checkpoint.
@@ -55,7 +62,9 @@ impl Rations {
             }
             StateRequest::Release(..) => Ok(Ration::default()),
             _ => {
-                let reply = self.replies.acquire().await.expect("it is never closed");
+                let is_repair = matches!(request, StateRequest::Values(0, _));
+                let line = if is_repair { &self.repairs } else { &self.replies };
+                let reply = line.acquire().await.expect("it is never closed");
                 Ok(Ration { _reply: Some(reply), ..Ration::default() })
             }
         }
@@ -106,13 +115,15 @@ mod tests {
     }
 
     #[test]
-    fn replies_in_the_making_stay_within_their_share_and_hold_up_no_release() {
+    fn replies_in_the_making_stay_within_their_share_and_hold_up_no_release_or_repair() {
         let rations = Rations::new(256 << 20);
         let take = |request| rations.take(request, |_| true).now_or_never();
         let piece = StateRequest::Piece { checkpoint: 0, file: 0, offset: 0 };
         let held: Vec<_> = (0..100).map_while(|_| take(&piece)).collect();
         assert_eq!(held.len() * REPLY_BYTES, 32 << 20);
         assert!(take(&StateRequest::Release(0, None)).is_some());
+        let repair = StateRequest::Values(0, tidemark_store::ValueRequest::Values(Vec::new()));
+        assert!(take(&repair).is_some());
         drop(held);
         assert!(take(&piece).is_some());
     }

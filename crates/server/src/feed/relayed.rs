@@ -64,6 +64,15 @@ impl RelayedCalls {
             Err(_) => ReplyRoom::Refused,
         }
     }
+
+    /// The same for a read, whose size is known only once it has run. Its reply exists, so it cannot wait.
+    pub fn reserve_for_read(&self, bytes: usize) -> ReplyRoom<'_> {
+        if bytes <= PART_BYTES_MAX {
+            return ReplyRoom::NotNeeded;
+        }
+        let room = self.large_replies.try_acquire_many(bytes.min(RESPONSE_BYTES_MAX) as u32);
+        room.map_or(ReplyRoom::Refused, ReplyRoom::Reserved)
+    }
 }
 
 #[cfg(test)]
@@ -88,6 +97,7 @@ mod tests {
         assert!(matches!(first, ReplyRoom::Reserved(_)));
         assert!(matches!(calls.reserve_reply(1 << 20).await, ReplyRoom::Refused));
         assert!(matches!(calls.reserve_reply(PART_BYTES_MAX).await, ReplyRoom::NotNeeded));
+        assert!(matches!(calls.reserve_for_read(1 << 20), ReplyRoom::Refused));
         drop(first);
         assert!(matches!(calls.reserve_reply(1 << 20).await, ReplyRoom::Reserved(_)));
     }

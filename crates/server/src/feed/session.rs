@@ -203,8 +203,8 @@ impl<'a> Session<'a> {
             tokio::select! {
                 Some((request, place)) = arrived.recv() => open.push(self.answer(request, place)),
                 Some((answer, room)) = open.next() => match room {
-                    ReplyRoom::Reserved(room) => drop(outgoing.send(Unsent(frame_of(answer), self, Some(room)))),
-                    _ => self.send(outgoing, frame_of(answer))?,
+                    ReplyRoom::Reserved(room) => drop(outgoing.send(Unsent(answer, self, Some(room)))),
+                    _ => self.send(outgoing, answer)?,
                 },
                 else => return Ok(()),
             }
@@ -215,19 +215,21 @@ impl<'a> Session<'a> {
         &self,
         request: Message,
         place: Option<SemaphorePermit<'_>>,
-    ) -> (Message, ReplyRoom<'a>) {
+    ) -> (Bytes, ReplyRoom<'a>) {
         match request {
             Message::Signal(Signal::Ask { id, age_max }) => {
                 let found = match place {
                     Some(_) => self.source.read_index(self.first_connection, age_max).await,
                     None => None,
                 };
-                (Signal::ReadIndex { id, found }.into(), ReplyRoom::NotNeeded)
+                (frame_of(Signal::ReadIndex { id, found }), ReplyRoom::NotNeeded)
             }
             Message::Call { id, addressee, attempt } => {
                 let connection = self.first_connection + id % CONNECTIONS;
                 let reply_bytes = attempt.as_ref().map_or(0, |(_, it)| it.reply_bytes);
+                let is_read = matches!(&attempt, Some((Operation::Kv(it), _)) if it.is_read_only());
                 let room = match place {
+                    Some(_) if is_read => ReplyRoom::NotNeeded,
                     Some(_) => self.source.calls.reserve_reply(reply_bytes).await,
                     None => ReplyRoom::Refused,
                 };
@@ -235,7 +237,17 @@ impl<'a> Session<'a> {
                     ReplyRoom::Refused => Err(Failure::Overloaded),
                     _ => self.relay(connection, addressee, attempt).await,
                 };
-                (Message::Answer { id, answer }, room)
+                let frame = frame_of(Message::Answer { id, answer });
+                if !is_read {
+                    return (frame, room);
+                }
+                match self.source.calls.reserve_for_read(frame.len()) {
+                    ReplyRoom::Refused => (
+                        frame_of(Message::Answer { id, answer: Err(Failure::Overloaded) }),
+                        ReplyRoom::NotNeeded,
+                    ),
+                    room => (frame, room),
+                }
             }
             _ => unreachable!("only these two are requests"),
         }

@@ -70,7 +70,7 @@ pub(super) async fn change_standbys(
     let what = request.standby.as_ref().map(|it| format!("{verb} {:?}", it.name));
     let request = if let Some(standby) = &request.standby {
         // Its earlier keys would leave the list unsettled, and be free for good. So those cannot wait for absent members.
-        let ChangeStandbys { mut found_own, found_shared, .. } = settling(&service.backend).0;
+        let ChangeStandbys { mut found_own, found_shared, .. } = settling(backend).0;
         found_own.retain(|it| it.name == standby.name);
         // `Backend::check` refuses it unless that is so.
         ChangeStandbys { found_own, found_shared, is_own: !request.is_shared, ..request }
