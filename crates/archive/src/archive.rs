@@ -13,6 +13,7 @@ use crate::bucket::Bucket;
 use crate::error::ArchiveError;
 use crate::format::{self, MANIFESTS};
 use crate::location::Location;
+use crate::s3::Variables;
 use crate::seal::Seal;
 
 /// A reader's threads for TLS.
@@ -46,7 +47,7 @@ impl Archive {
         seal: Seal,
         threads: usize,
     ) -> Result<Self, ArchiveError> {
-        let bucket = Bucket::open(location, threads)?;
+        let bucket = Bucket::open(location, &Variables::of_process(), threads)?;
         Ok(Self { bucket, seal: Arc::new(seal), lost_names: Arc::default() })
     }
 
@@ -96,7 +97,7 @@ impl Archive {
     pub fn manifest_within(&self, time: Duration) -> Result<Manifest, ArchiveError> {
         let (this, (sender, answer)) = (self.clone(), std::sync::mpsc::channel());
         let looking = std::thread::Builder::new().name("archive-job".into());
-        let started = looking.spawn(move || sender.send(this.manifest()));
+        let started = looking.spawn(move || _ = sender.send(this.manifest()));
         started
             .map_err(|why| ArchiveError::Unavailable(format!("cannot start a thread: {why}")))?;
         answer
@@ -212,10 +213,13 @@ const OTHER_ENTRIES: &str = "it has other entries than the manifest says";
 pub(crate) fn patiently<T>(
     request: impl Fn() -> Result<T, ArchiveError>,
 ) -> Result<T, ArchiveError> {
-    let began = Instant::now();
+    // Over a narrow link, the first try alone may take minutes.
+    let mut failed_at = None;
     loop {
         match request() {
-            Err(ArchiveError::Unavailable(_)) if began.elapsed() < OUTAGE_MAX => {
+            Err(ArchiveError::Unavailable(_))
+                if failed_at.get_or_insert_with(Instant::now).elapsed() < OUTAGE_MAX =>
+            {
                 std::thread::sleep(OUTAGE_PAUSE);
             }
             outcome => return outcome,

@@ -21,7 +21,7 @@ use crate::format::base_object_name;
 use crate::ledger::{Findings, Ledger, unix_millis};
 use crate::runs::AHEAD_BYTES_MAX;
 use crate::target::Target;
-use crate::writer::WriterConfig;
+use crate::work::Work;
 
 /// How long a checkpoint may take to become durable on a majority.
 const TIDEMARK_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -124,8 +124,9 @@ impl Archive {
 pub(crate) struct BaseUpload {
     archive: Archive,
     ledger: Arc<dyn Ledger>,
-    /// Holds the tables, and stands for the values. It is deleted before and after.
-    work: PathBuf,
+    /// Holds the tables, and stands for the values. It is deleted once the base is whole.
+    work: Work,
+    process: u64,
     born: u64,
     is_cancelled: Arc<AtomicBool>,
     /// The last checkpoint, and what the base would say of it.
@@ -147,13 +148,12 @@ struct Sent {
 impl BaseUpload {
     pub fn new(
         (archive, ledger): (Archive, Arc<dyn Ledger>),
-        config: &WriterConfig,
-        born: u64,
+        work: Work,
+        (process, born): (u64, u64),
         is_cancelled: Arc<AtomicBool>,
     ) -> Self {
-        let (work, checkpoint, losses, sent) =
-            (config.work.clone(), Mutex::default(), Mutex::default(), Mutex::default());
-        Self { archive, ledger, work, born, is_cancelled, checkpoint, losses, sent }
+        let (checkpoint, losses, sent) = (Mutex::default(), Mutex::default(), Mutex::default());
+        Self { archive, ledger, work, process, born, is_cancelled, checkpoint, losses, sent }
     }
 
     /// Uploads what the `earlier` base lacks of a state that has applied `at_least`. The `turn` chooses what is read again.
@@ -166,12 +166,12 @@ impl BaseUpload {
         let goes_on = || self.check_may_go_on().map_err(ArchiveError::Refused);
         let inheritance = self.archive.inheritance(earlier, turn, &goes_on)?;
         let (this, plan) = (Arc::new(self), FetchPlan { at_least, ..FetchPlan::default() });
-        this.delete_work()?;
+        this.work.begin(this.process, this.born)?;
         let stored = this.resuming(|| {
             let (sink, config) = (this.clone(), config.clone());
-            Store::back_up_to(&*this, plan, sink, inheritance.base.as_ref(), &this.work, config)
+            Store::back_up_to(&*this, plan, sink, inheritance.base.as_ref(), &this.work.0, config)
         });
-        let (deleted, stored) = (this.delete_work(), stored?);
+        let stored = stored?;
         let base = this.checkpoint.lock().expect("a backup has a checkpoint");
         assert_eq!(base.index, stored.listing().progress.position.index);
         let object = this.put_list(&stored)?;
@@ -180,7 +180,7 @@ impl BaseUpload {
             unread_bytes: inheritance.unread_bytes(&stored),
             lost_objects: inheritance.lost.iter().copied().map(base_object_name).collect(),
         });
-        deleted.map(|()| Base {
+        this.work.delete().map(|()| Base {
             bytes: stored.listing().bytes(),
             object: Some(ObjectId(object)),
             ..base
@@ -212,7 +212,7 @@ impl BaseUpload {
     /// Repeats an `upload` that fails, which then keeps the values that it has sent.
     ///
     /// Those are born under this base, and no sweep deletes them while its basing stands. Once that is lost, the base
-    /// is never added. So only this process can go on with them: to a later one they are dead.
+    /// is never added.
     fn resuming<T>(&self, upload: impl Fn() -> Result<T, StoreError>) -> Result<T, StoreError> {
         let (mut resumptions, mut pause) = (0, RESUME_PAUSE_MIN);
         loop {
@@ -236,20 +236,11 @@ impl BaseUpload {
         }
     }
 
-    fn delete_work(&self) -> Result<(), ArchiveError> {
-        match std::fs::remove_dir_all(&self.work) {
-            Err(why) if why.kind() != std::io::ErrorKind::NotFound => {
-                Err(ArchiveError::Refused(format!("cannot delete {}: {why}", self.work.display())))
-            }
-            _ => Ok(()),
-        }
-    }
-
     fn check_may_go_on(&self) -> Result<(), String> {
         if self.is_cancelled.load(Relaxed) {
             return Err("it was given up".to_owned());
         }
-        self.ledger.check_room(&self.work)
+        self.ledger.check_room(&self.work.0)
     }
 
     /// Waits until a checkpoint may be archived, and reads the hash of its last entry while the log has that.
@@ -306,6 +297,10 @@ impl Donors for BaseUpload {
         }
     }
 
+    fn note_losses(&self, losses: Losses) {
+        *self.losses.lock() = losses;
+    }
+
     fn note_gaining(&self, is_gaining: bool) {
         if !is_gaining && !std::mem::replace(&mut self.sent.lock().is_outpaced, true) {
             tracing::warn!("{OUTPACED}");
@@ -322,9 +317,5 @@ impl Objects for BaseUpload {
 impl Sink for BaseUpload {
     fn put(&self, bytes: Bytes) -> Result<[u8; 32], String> {
         self.put_in(&self.archive, bytes).map_err(|why| why.to_string())
-    }
-
-    fn note_losses(&self, losses: Losses) {
-        *self.losses.lock() = losses;
     }
 }

@@ -15,13 +15,13 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
 use object_store::path::Path as Name;
-use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::directory::Directory;
 use crate::error::ArchiveError;
 use crate::location::Location;
+use crate::s3::{self, Variables};
 
 /// What S3 lists in one reply.
 const LISTED_MAX: usize = 1000;
@@ -45,7 +45,7 @@ pub(crate) struct Bucket {
 }
 
 enum Store {
-    S3(Box<dyn ObjectStore>),
+    S3(Box<s3::Client>),
     Directory(Directory),
     /// The directory does not exist, so it reads as this empty store.
     Absent(InMemory),
@@ -54,7 +54,7 @@ enum Store {
 impl Store {
     fn objects(&self) -> &dyn ObjectStore {
         match self {
-            Self::S3(it) => it,
+            Self::S3(it) => it.store(),
             Self::Directory(it) => &it.store,
             Self::Absent(it) => it,
         }
@@ -73,7 +73,11 @@ impl Drop for Threads {
 
 impl Bucket {
     /// It makes no request, and does not touch a directory, which may hang. Its `threads` carry the bytes to and from S3.
-    pub fn open(location: &Location, threads: usize) -> Result<Self, ArchiveError> {
+    pub fn open(
+        location: &Location,
+        variables: &Variables,
+        threads: usize,
+    ) -> Result<Self, ArchiveError> {
         let refused = |why: &dyn Error| {
             ArchiveError::Refused(format!("cannot use {location}: {}", explain(why)))
         };
@@ -82,9 +86,11 @@ impl Bucket {
                 (None, Some(std::path::absolute(path).map_err(|why| refused(&why))?))
             }
             Location::S3 { bucket, prefix } => {
-                let s3 = crate::s3::client(bucket)?.map_err(|why| refused(&why))?;
-                let prefix = Name::parse(prefix).map_err(|why| refused(&why))?;
-                (Some(Arc::new(Store::S3(Box::new(PrefixStore::new(s3, prefix))))), None)
+                let client = s3::Client::new(bucket, prefix, variables);
+                let client = client.map_err(|why| {
+                    ArchiveError::Refused(format!("cannot use {location}: {why}"))
+                })?;
+                (Some(Arc::new(Store::S3(Box::new(client)))), None)
             }
         };
         // Tokio panics if it is refused a thread.
@@ -180,27 +186,33 @@ impl Bucket {
         Ok(folders)
     }
 
+    #[expect(clippy::needless_pass_by_value, reason = "no caller keeps them")]
     pub fn put(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
-        self.write(name, bytes, PutMode::Overwrite).map(drop)
+        self.write(name, &bytes, &PutMode::Overwrite).map(drop)
     }
 
     /// Returns false if the object exists. That may be the work of an earlier try of this very call.
+    #[expect(clippy::needless_pass_by_value, reason = "no caller keeps them")]
     pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
-        self.write(name, bytes, PutMode::Create)
+        self.write(name, &bytes, &PutMode::Create)
     }
 
-    fn write(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool, ArchiveError> {
-        let (store, is_create) = (self.store()?, mode == PutMode::Create);
+    fn write(&self, name: &str, bytes: &Bytes, mode: &PutMode) -> Result<bool, ArchiveError> {
+        let (store, is_create) = (self.store()?, *mode == PutMode::Create);
         if matches!(*store, Store::Absent(_)) {
             return Err(ArchiveError::Unavailable(format!(
                 "cannot write {name}: the directory is gone"
             )));
         }
-        match self.runtime().block_on(store.objects().put_opts(
-            &name.into(),
-            bytes.into(),
-            mode.into(),
-        )) {
+        let put = || {
+            let (bytes, mode) = (bytes.clone().into(), mode.clone().into());
+            self.runtime().block_on(store.objects().put_opts(&name.into(), bytes, mode))
+        };
+        let outcome = match (put(), &*store) {
+            (Err(error), Store::S3(client)) if client.learn_from(&explain(&error)) => put(),
+            (outcome, _) => outcome,
+        };
+        match outcome {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) if is_create => Ok(false),
             Err(error) => Err(self.failed("write", name, &error)),
@@ -254,6 +266,8 @@ impl Bucket {
         let cause = std::iter::successors(Some(error as &dyn Error), |it| (*it).source()).last();
         let cause = cause.filter(|_| self.directory.is_some()).unwrap_or(error);
         let why = format!("cannot {verb} {name}: {}", explain(cause));
+        let why =
+            s3::advice_on(&why).map_or_else(|| why.clone(), |advice| format!("{why}. {advice}"));
         match error {
             object_store::Error::PermissionDenied { .. }
             | object_store::Error::Unauthenticated { .. } => ArchiveError::Refused(why),

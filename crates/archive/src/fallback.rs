@@ -6,7 +6,8 @@ use tidemark_log::Index;
 use crate::archive::Archive;
 use crate::error::ArchiveError;
 use crate::format;
-use crate::target::{Target, Until};
+use crate::target::Target;
+use crate::until::Until;
 
 impl Archive {
     /// Has `build` make the state as of `until`, or else the last that there is. If that meets a missing or damaged object, it

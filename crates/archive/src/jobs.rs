@@ -1,6 +1,7 @@
 //! Carries out the actions of an archiver. Each runs within [one store](Archive::pinned), from its check to its last request.
 
 use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -19,9 +20,10 @@ use tidemark_log::Index;
 
 use crate::archive::Archive;
 use crate::base::BaseUpload;
+use crate::config::WriterConfig;
 use crate::error::ArchiveError;
 use crate::ledger::{Ledger, check_room, put};
-use crate::writer::WriterConfig;
+use crate::work::Work;
 use crate::{format, sweep};
 
 /// A member looks for the runs under so many pages. That is more than a busy day's, and so than a restore of the present needs.
@@ -31,6 +33,9 @@ pub(crate) struct Jobs {
     archive: Archive,
     config: WriterConfig,
     pub ledger: Arc<dyn Ledger>,
+    pub work: Work,
+    /// Its number in a basing.
+    pub process: u64,
     events: Sender<Event>,
     /// The manifest that the last create has stored, until the next look.
     created: Mutex<Option<Manifest>>,
@@ -46,7 +51,10 @@ impl Jobs {
         ledger: Arc<dyn Ledger>,
         events: Sender<Event>,
     ) -> Arc<Self> {
+        let work = Work(config.work.clone());
         Arc::new(Self {
+            process: work.process().unwrap_or_else(|| RandomState::new().hash_one(0)),
+            work,
             archive,
             config,
             ledger,
@@ -91,7 +99,9 @@ impl Jobs {
 
     fn post(&self, event: Option<Event>) {
         // The writer may have ended.
-        let _ = event.map(|it| self.events.send(it));
+        if let Some(event) = event {
+            let _ = self.events.send(event);
+        }
     }
 
     fn carry_out(&self, action: Action) -> Result<Option<Event>, ArchiveError> {
@@ -118,8 +128,12 @@ impl Jobs {
             }
             Action::TakeBase { born, at_least, earlier, turn } => {
                 let parts = (self.archive.clone(), self.ledger.clone());
-                let upload =
-                    BaseUpload::new(parts, &self.config, born, self.is_base_cancelled.clone());
+                let upload = BaseUpload::new(
+                    parts,
+                    self.work.clone(),
+                    (self.process, born),
+                    self.is_base_cancelled.clone(),
+                );
                 let failed = |why| ArchiveError::Refused(format!("a base has failed: {why}"));
                 let base =
                     upload.run(at_least, (earlier, turn), &self.config.store).map_err(failed)?;
@@ -249,11 +263,11 @@ impl Jobs {
             archive.bucket.has(&name).map(|has| (!has).then_some(what))
         };
         // These are asked for while the manifest is read.
-        let lacking = archive.in_order((added.map(|it| (0, it)), 1), has);
+        let mut lacking = archive.in_order((added.map(|it| (0, it)), 1), has);
         if !archive.has_manifest(&predecessor)? {
             return Ok(Event::Unshown(Unshown::Manifest(Job::Create)));
         }
-        if let Some(what) = lacking.filter_map(Result::transpose).next() {
+        if let Some(what) = lacking.find_map(Result::transpose) {
             return what.map(Event::Unshown);
         }
         if needs_room {

@@ -5,11 +5,11 @@
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | `writer`, `jobs`, `sweep`, `ledger` | Carry out the actions of an archiver, with the entries and the state of a node. Nothing else here can change an archive |
-//! | `archive`, `runs`, `target`, `fallback`, `copies` | Find a revision or a time, and read the objects that lead to it |
+//! | `writer`, `config`, `jobs`, `sweep`, `ledger` | Carry out the actions of an archiver, with the entries and the state of a node. Nothing else here can change an archive |
+//! | `archive`, `runs`, `until`, `target`, `fallback`, `copies` | Find a revision or a time, and read the objects that lead to it |
 //! | `survey`, `verify` | Find the objects that are missing, and those that are damaged too |
 //! | `later_logins` | Finds the changes of users that a restore would undo |
-//! | `base`, `inheritance` | Lends the objects to the store, which cuts a state into them and puts it together again |
+//! | `base`, `inheritance`, `work` | Lends the objects to the store, which cuts a state into them and puts it together again |
 //! | `snapshot` | Puts those objects into one file instead, for `etcdctl snapshot save` |
 //! | `format` | The names and the bytes of the objects |
 //! | `seal` | Hashes and encryption |
@@ -18,6 +18,7 @@
 mod archive;
 mod base;
 mod bucket;
+mod config;
 mod copies;
 mod directory;
 mod error;
@@ -38,15 +39,19 @@ mod sweep;
 mod target;
 #[cfg(test)]
 mod tests;
+mod until;
 mod verify;
+mod work;
 mod writer;
 
 pub use self::archive::Archive;
+pub use self::config::WriterConfig;
 pub use self::error::ArchiveError;
 pub use self::later_logins::LaterLogins;
 pub use self::ledger::{Findings, Ledger, unix_millis};
 pub use self::location::Location;
 pub use self::seal::Seal;
 pub use self::survey::Survey;
-pub use self::target::{Target, Until, time_of};
-pub use self::writer::{Writer, WriterConfig};
+pub use self::target::Target;
+pub use self::until::{Until, time_of};
+pub use self::writer::Writer;

@@ -49,7 +49,7 @@ impl Archive {
                 match read {
                     Ok(spans) => survey.take(manifest, spans, &mut names, &mut pages)?,
                     Err(why) if why.is_loss() => {
-                        survey.holes.add_entries(page.first..=page.last.index)
+                        survey.holes.add_entries(page.first..=page.last.index);
                     }
                     Err(why) => return Err(why),
                 }

@@ -1,64 +1,19 @@
 //! Turns `--until` into a base and a last entry.
 
-use std::fmt;
-use std::str::FromStr;
-use std::time::{Duration, UNIX_EPOCH};
-
-use chrono::DateTime;
 use tidemark_core::archive::{Base, Manifest, Span, Stretch};
 use tidemark_kv::{Effects, MarkTime};
 use tidemark_log::Index;
 
 use crate::archive::Archive;
 use crate::error::ArchiveError;
+use crate::until::{Until, time_of};
 
-/// The last second of the year 9999.
-const MILLIS_MAX: u64 = 253_402_300_799_000;
 /// The clocks of a leader and of the taker of a base may differ by this much.
 const CLOCK_ERROR_MILLIS: u64 = 60_000;
 /// A time may lack the writes of so long before it.
 const GRAIN_MILLIS: u64 = 100;
 /// An error names so many of the stretches that can be restored.
 const NAMED_STRETCHES_MAX: usize = 4;
-
-/// A point in a ledger's past.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Until {
-    /// Just after the write with this revision.
-    Revision(u64),
-    /// In milliseconds since 1970, by the leader's clock.
-    Time(u64),
-}
-
-impl FromStr for Until {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let time = || {
-            u64::try_from(DateTime::parse_from_rfc3339(text.trim()).ok()?.timestamp_millis()).ok()
-        };
-        text.trim().parse().ok().map(Self::Revision).or_else(|| time().map(Self::Time)).ok_or_else(|| {
-            "give a revision, or a time with its seconds and its zone, such as 2027-01-10T14:02:00Z or \
-             2027-01-10T15:02:00+01:00"
-                .to_owned()
-        })
-    }
-}
-
-impl fmt::Display for Until {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match *self {
-            Self::Revision(revision) => write!(f, "revision {revision}"),
-            Self::Time(millis) => f.write_str(&time_of(millis)),
-        }
-    }
-}
-
-/// Milliseconds since 1970, in the form that `--until` takes.
-pub fn time_of(millis: u64) -> String {
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(millis.min(MILLIS_MAX)))
-        .to_string()
-}
 
 /// A state that an archive can give.
 #[derive(Clone, Debug)]

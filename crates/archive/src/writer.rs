@@ -1,20 +1,17 @@
 //! Runs an [`Archiver`], and has its actions [carried out](crate::jobs).
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
-use tidemark_core::archive::{Archiver, Claim, Now, Purpose, Settings};
-use tidemark_store::StoreConfig;
+use tidemark_core::archive::{Archiver, Claim, Now, Settings};
 
 use crate::archive::Archive;
+use crate::config::WriterConfig;
 use crate::error::ArchiveError;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, unix_millis};
-use crate::location::Location;
-use crate::seal::Seal;
 
 /// How soon a new entry is noticed.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -22,25 +19,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const PAGE_SPANS: usize = 64;
 /// A writer's threads for TLS.
 const THREADS: usize = 2;
-
-/// What to write, and where.
-#[derive(Clone, Debug)]
-pub struct WriterConfig {
-    /// Where the archive is.
-    pub location: Location,
-    /// Its key.
-    pub seal: Seal,
-    /// Whether to write runs too.
-    pub purpose: Purpose,
-    /// For how long a revision stays restorable. Without it, nothing is pruned.
-    pub keep: Option<Duration>,
-    /// A directory that belongs to the writer, for a base in the making.
-    pub work: PathBuf,
-    /// The size of a full run. Up to six are in memory, each up to three times.
-    pub run_bytes_max: usize,
-    /// What a base may use.
-    pub store: StoreConfig,
-}
 
 /// The only thing that changes an archive.
 #[derive(Clone)]
@@ -84,15 +62,16 @@ impl Writer {
         mut outcome: impl FnMut(&Archiver, Now) -> Option<T>,
     ) -> T {
         let (seal, (events, inbox), began) = (self.archive.seal.clone(), channel(), Instant::now());
+        let jobs = Jobs::new((self.archive, self.config.clone()), ledger, events);
+        let mut may_have_work = true;
         let mut archiver = Archiver::new(Settings {
             purpose: self.config.purpose,
-            process: std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0),
+            process: jobs.process,
             keep_millis: self.config.keep.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX)),
             page_spans: PAGE_SPANS,
-            trail: ledger.trail(),
+            trail: jobs.ledger.trail(),
             hash: Box::new(move |bytes| seal.hash(bytes)),
         });
-        let jobs = Jobs::new((self.archive, self.config), ledger, events);
         let now = || Now {
             elapsed: began.elapsed().as_millis() as u64,
             unix: unix_millis(),
@@ -102,6 +81,12 @@ impl Writer {
             if let Some(standing) = jobs.ledger.standing() {
                 archiver.set_claim(jobs.ledger.claim());
                 archiver.poll(now(), standing).into_iter().for_each(|action| jobs.start(action));
+            }
+            if archiver.is_taking_base() {
+                may_have_work = true;
+            } else if may_have_work && archiver.has_no_basing() {
+                may_have_work = false;
+                jobs.work.delete().unwrap_or_else(|why| tracing::warn!("{why}"));
             }
             if let Some(outcome) = outcome(&archiver, now()) {
                 jobs.is_base_cancelled.store(true, Relaxed);

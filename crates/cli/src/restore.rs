@@ -142,7 +142,9 @@ fn from_archive(
         Source { location: location.clone(), archive_key_file: config.archive_key_file.clone() };
     let (archive, manifest) = source.open().context("nothing has been changed")?;
     archive.target(&manifest, until).context("nothing has been changed")?;
-    warning_of_open_gap(&manifest, until).into_iter().for_each(|it| consent.warn(it));
+    if let Some(warning) = warning_of_open_gap(&manifest, until) {
+        consent.warn(warning);
+    }
     let check = |base: &_| consent.check(base).map_err(|why| format!("{why:#}"));
     let warnings_before = consent.warnings.lock().expect("no thread has panicked").len();
     let restored = archive.build((&manifest, until), &mut tell_setback, |target| {

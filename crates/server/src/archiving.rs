@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidemark_archive::{Ledger, Writer};
+use tidemark_archive::{Ledger, Location, Writer};
 use tidemark_core::archive::{Claim, Report, Standing, Trail};
 use tidemark_core::status::Status;
 use tidemark_formats::ClusterVersion;
@@ -72,9 +72,17 @@ impl Archiving {
         claims: Mailbox<Claim>,
     ) -> Result<Self, NodeError> {
         // A base that a crash has interrupted may hold tables which the state has replaced since.
-        let _ = fs::remove_dir_all(config.archive_work_dir());
+        let _ = Store::drop_tables_of_backup(&config.archive_work_dir());
         let this = Self::default();
-        let Some((writer, location)) = writer.zip(config.archive.clone()) else { return Ok(this) };
+        let Some((writer, location)) = writer.zip(config.archive.clone()) else {
+            let _ = fs::remove_dir_all(config.archive_work_dir());
+            return Ok(this);
+        };
+        if matches!(&location, Location::Directory(path) if path.is_relative()) {
+            tracing::warn!(
+                "--archive {location} is a folder under this process's own directory. A bucket begins with s3://"
+            );
+        }
         let (shared, is_stopped) = (this.report.clone(), this.is_stopped.clone());
         let running = Arc::new(Member { is_stopped, ..Member::new(config, sources) });
         *shared.lock() = Some(Report::default());

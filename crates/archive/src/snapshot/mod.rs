@@ -12,32 +12,25 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_store::{
-    Backup, Donors, FetchPlan, Losses, ObjectId, Objects, Sink, Store, StoreConfig, StoredBackup,
+    Backup, Donors, FetchPlan, ObjectId, Objects, Sink, Store, StoreConfig, StoredBackup,
 };
 
 pub use self::container::Output;
 use self::container::{Reader, Source, Writer, extent_of};
 
 /// Makes a backup of `donors`, and gives it to `output`. The new directory `work` holds its tables and slots meanwhile.
-/// Returns what the backup lacks.
 pub fn write(
     donors: &dyn Donors,
     plan: FetchPlan,
     (work, config): (&Path, StoreConfig),
     output: Output,
-) -> Result<Losses, String> {
+) -> Result<(), String> {
     fs::create_dir(work).map_err(|why| format!("cannot create {}: {why}", work.display()))?;
     let stream = Mutex::new(Writer::begin(output)?);
-    let sink = Arc::new(Streaming {
-        stream,
-        work: work.to_owned(),
-        slots: Mutex::default(),
-        losses: Mutex::default(),
-    });
+    let sink = Arc::new(Streaming { stream, work: work.to_owned(), slots: Mutex::default() });
     let stored = Store::back_up_to(donors, plan, sink.clone(), None, &work.join("state"), config);
     let root = stored.map_err(|why| why.to_string())?.encode();
-    sink.stream.lock().end(root.into())?;
-    Ok(sink.losses.lock().clone())
+    sink.stream.lock().end(root.into())
 }
 
 /// What has been sent is gone, so the slots, which the backup checks its rows against, are also kept in `work`.
@@ -45,7 +38,6 @@ struct Streaming {
     stream: Mutex<Writer>,
     work: PathBuf,
     slots: Mutex<HashMap<ObjectId, PathBuf>>,
-    losses: Mutex<Losses>,
 }
 
 impl Objects for Streaming {
@@ -67,10 +59,6 @@ impl Sink for Streaming {
         fs::write(&path, bytes).map_err(|why| format!("{}: {why}", path.display()))?;
         self.slots.lock().insert(id, path);
         Ok(id)
-    }
-
-    fn note_losses(&self, losses: Losses) {
-        *self.losses.lock() = losses;
     }
 }
 

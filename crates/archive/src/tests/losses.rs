@@ -172,6 +172,15 @@ fn a_job_stays_in_the_directory_that_it_has_checked() {
     assert_eq!((files_in(&path), files_in(&moved)), (Vec::new(), vec![moved.join("runs/0/a")]));
 }
 
+/// A plain backup's directory could be refused only by a look into it.
+#[test]
+fn opening_an_archive_does_not_touch_its_directory() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join(tidemark_store::Backup::LISTING), "").unwrap();
+    Writer::open(config_of(dir.path(), Purpose::Continuous)).unwrap();
+    assert!(open(dir.path()).newest().unwrap_err().to_string().contains("a plain backup"));
+}
+
 #[test]
 fn a_lost_run_is_a_gap_until_the_writer_has_stored_it_again() {
     let log = marked_puts(&[1; 70]);

@@ -1,6 +1,7 @@
 //! An archive in a directory, of a ledger that is only a list of entries. `crates/cli/tests` has real nodes, and S3.
 
 mod losses;
+mod s3;
 
 use std::fs;
 use std::ops::RangeInclusive;
@@ -148,6 +149,66 @@ fn base_after_declines(declines: u64, on_decline: fn(&Path)) -> (bool, u64) {
 fn a_base_that_fails_goes_on_with_the_values_that_it_has_sent_but_not_for_ever() {
     assert_eq!(base_after_declines(3, |_| {}), (true, 100));
     assert_eq!(base_after_declines(u64::MAX, |_| {}), (false, 100));
+}
+
+/// The first writer ends while it asks for its checkpoint, as if its process were killed there.
+#[test]
+fn a_base_goes_on_after_a_restart_with_the_values_that_it_has_sent() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Serial::upgraded());
+    for number in 0..100 {
+        model.run(&put(format!("key{number}"), vec![number; 1000])).unwrap();
+    }
+    let store = Store::open(&dir.path().join("state"), StoreConfig::small(), Arc::new(|_| true));
+    let (store, (stuck, is_stuck)) = (store.unwrap(), std::sync::mpsc::channel());
+    store.apply(&model.log).unwrap();
+    let on_decline = Box::new(move || {
+        stuck.send(()).unwrap();
+        loop {
+            std::thread::park();
+        }
+    });
+    let (log, declines, given_values) = (Listed(model.log), 1.into(), 0.into());
+    let ledger = Arc::new(Declining { log, store, declines, on_decline, given_values });
+    let config = config_of(&dir.path().join("archive"), Purpose::OneBase);
+    let writer = || Writer::open(config.clone()).unwrap();
+    writer().run(ledger.clone(), |_, _| is_stuck.try_recv().ok());
+    assert_eq!(ledger.given_values.load(SeqCst), 100);
+
+    writer().run(ledger.clone(), |archiver, _| {
+        assert_eq!(archiver.failures().next(), None);
+        archiver.base_in_archive()
+    });
+    assert_eq!((ledger.given_values.load(SeqCst), config.work.exists()), (100, false));
+    assert_eq!(faults(&Archive::open(&config.location, Seal::default()).unwrap()), [""; 0]);
+}
+
+#[test]
+fn a_job_that_panics_is_a_failure() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = config_of(&dir.path().join("archive"), Purpose::Continuous);
+    let (events, inbox) = std::sync::mpsc::channel();
+    let parts = (Archive::open(&config.location, Seal::default()).unwrap(), config);
+    let jobs = crate::jobs::Jobs::new(parts, Arc::new(Panicking), events);
+    jobs.start(tidemark_core::archive::Action::HashEntry(Index(1)));
+    assert!(format!("{:?}", inbox.recv().unwrap()).contains("has panicked"));
+}
+
+struct Panicking;
+
+impl Donors for Panicking {
+    fn ask(&self, _: usize, _: &StateRequest) -> Result<StateReply, String> {
+        panic!("on purpose")
+    }
+}
+
+impl Ledger for Panicking {
+    fn standing(&self) -> Option<Standing> {
+        None
+    }
+
+    fn entries(&self, _: RangeInclusive<Index>, _: usize) -> Result<Vec<Entry>, String> {
+        panic!("on purpose")
+    }
 }
 
 #[test]

@@ -5,24 +5,60 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
+use encoding_rs_io::DecodeReaderBytes;
 use tidemark_etcd::pb::KeyValue;
 
 use super::line::{self, Place};
+
+/// `jq` prints each field of a key on a line of its own.
+const LINES_PER_KEY_MAX: u64 = 32;
 
 /// Its keys, each with its place in its export.
 pub fn rows_in(
     path: &Path,
 ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<(KeyValue, Option<Place>)>>> {
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let lines = BufReader::new(file)
-        .lines()
-        .zip(1..)
-        .filter(|(it, _)| !it.as_ref().is_ok_and(|it| it.trim().is_empty()));
-    let decode = |text: std::io::Result<String>| line::decode(text?.trim_start_matches('\u{feff}'));
-    Ok(lines.map(move |(text, number): (_, u64)| {
-        decode(text).with_context(|| format!("line {number} is not one of an export"))
+    let mut lines = BufReader::new(DecodeReaderBytes::new(file)).split(b'\n').zip(1_u64..);
+    Ok(std::iter::from_fn(move || {
+        let (mut text, mut first) = (String::new(), 0);
+        let row = loop {
+            let Some((line, number)) = lines.next() else {
+                break (!text.is_empty()).then(|| {
+                    Err(anyhow!("the file ends within it, as if its export was cut short"))
+                })?;
+            };
+            first = if text.is_empty() { number } else { first };
+            match line {
+                Ok(line) => {
+                    text += String::from_utf8_lossy(&line).trim_start_matches('\u{feff}').trim()
+                }
+                Err(why) => break Err(why.into()),
+            }
+            let row = line::decode(&text);
+            let goes_on =
+                |why: &anyhow::Error| why.downcast_ref().is_some_and(serde_json::Error::is_eof);
+            if !row.as_ref().is_err_and(goes_on) || number - first >= LINES_PER_KEY_MAX {
+                break row.map_err(|why| remedy_for(&text).map_or(why, |it| anyhow!(it)));
+            }
+        };
+        Some(row.with_context(|| format!("line {first} is not one of an export")))
     }))
+}
+
+/// What to do with a file of another form.
+fn remedy_for(text: &str) -> Option<&'static str> {
+    if text.starts_with('[') {
+        Some("it is an array. `jq -c '.[]'` gives one key on each line")
+    } else if text.starts_with("{\0") || text.starts_with("\0{") {
+        Some("it is in UTF-16 without a byte order mark. Save it as UTF-8")
+    } else if text.contains(|it: char| it.is_control() && !it.is_whitespace()) {
+        Some("it is not text. If it is compressed, unpack it first")
+    } else if text.contains(" keys, as of revision ") {
+        Some("it is what `export` says on its standard error. Delete that line")
+    } else {
+        None
+    }
 }
 
 /// How much of its export a file has.
@@ -83,6 +119,32 @@ mod tests {
     fn text_of(numbers: &[u64]) -> String {
         let row = KeyValue { key: "slot".into(), value: "ada".into(), ..KeyValue::default() };
         numbers.iter().map(|&line| line::encode(&row, Place { line, lines: 4 }) + "\n").collect()
+    }
+
+    #[test]
+    fn a_file_works_as_editors_and_filters_leave_it_or_its_error_names_the_remedy() {
+        let text = text_of(&[1, 2, 3, 4]);
+        let utf16 = |text: &str| text.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
+        for bytes in [
+            utf16(&format!("\u{feff}{}", text.replace('\n', "\r\n"))),
+            format!("\u{feff}{}\n\n\u{feff}{}", text_of(&[1, 2]), text_of(&[3, 4]).trim()).into(),
+            text.replace(',', ",\n  ").replace("\"lease\":0", "\"lease\": 7.5e+18").into(),
+        ] {
+            assert_eq!(extent_of(&bytes).unwrap(), Extent::Whole);
+        }
+        for (bytes, remedy) in [
+            (utf16(&text), "UTF-16"),
+            (b"\x1f\x8b\x08\0\0".to_vec(), "unpack"),
+            (format!("[{}]", text.trim().replace('\n', ",")).into(), "jq -c"),
+            (
+                text.as_bytes()[..text.len() - 20].to_vec(),
+                "line 4 is not one of an export: the file ends",
+            ),
+            (format!("{text}4 keys, as of revision 9\n").into(), "Delete that line"),
+        ] {
+            let why = format!("{:#}", extent_of(&bytes).unwrap_err());
+            assert!(why.contains(remedy), "{why}");
+        }
     }
 
     #[test]

@@ -8,23 +8,27 @@ use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Serialize};
 use tidemark_etcd::pb::KeyValue;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct Line {
     key: String,
-    #[serde(default)]
     create_revision: i64,
-    #[serde(default)]
     mod_revision: i64,
-    #[serde(default)]
     version: i64,
     value: String,
-    #[serde(default)]
     lease: i64,
-    #[serde(default)]
     #[expect(clippy::struct_field_names, reason = "it is the name in the file")]
     line: u64,
-    #[serde(default)]
     lines: u64,
+}
+
+/// What `put-back` needs of a line. A filter may have dropped the rest, or have written large numbers in another way.
+#[derive(Deserialize)]
+struct Needed {
+    key: String,
+    value: String,
+    lease: Option<serde_json::Value>,
+    line: Option<u64>,
+    lines: Option<u64>,
 }
 
 /// Where a line was in its export.
@@ -43,15 +47,16 @@ pub fn encode(row: &KeyValue, Place { line, lines }: Place) -> String {
     serde_json::to_string(&line).expect("every field has a JSON form")
 }
 
-/// A line has no place if an earlier release has written it, or a filter has dropped that.
+/// Its lease is 1 if it had any. A line has no place if an earlier release has written it, or a filter has dropped that.
 pub fn decode(text: &str) -> anyhow::Result<(KeyValue, Option<Place>)> {
-    let Line { key, create_revision, mod_revision, version, value, lease, line, lines } =
-        serde_json::from_str(text)?;
+    let Needed { key, value, lease, line, lines } = serde_json::from_str(text)?;
     let bytes = |text, what| {
         STANDARD.decode(text).map_err(|_| anyhow::anyhow!("its {what} is not in base64"))
     };
     let (key, value) = (bytes(key, "key")?.into(), bytes(value, "value")?.into());
-    let row = KeyValue { key, create_revision, mod_revision, version, value, lease };
+    let has_lease = lease.is_some_and(|it| !it.is_null() && it.as_f64() != Some(0.0) && it != "0");
+    let row = KeyValue { key, value, lease: has_lease.into(), ..KeyValue::default() };
     anyhow::ensure!(!row.key.is_empty(), "its key is empty");
-    Ok((row, (1..=lines).contains(&line).then_some(Place { line, lines })))
+    let place = line.zip(lines).map(|(line, lines)| Place { line, lines });
+    Ok((row, place.filter(|it| (1..=it.lines).contains(&it.line))))
 }

@@ -131,7 +131,7 @@ fn describe(manifest: &Manifest) {
     for base in &manifest.bases {
         match manifest.flaw_of(base) {
             Some(Flaw::Broken) => {
-                outln!("The base of revision {} has missing or damaged objects.", base.index.0)
+                outln!("The base of revision {} has missing or damaged objects.", base.index.0);
             }
             Some(Flaw::LacksValues(_)) => outln!(
                 "The base of revision {} lacks values that the cluster had lost.",

@@ -10,6 +10,7 @@ use tidemark_archive::{Findings, Ledger, Location, Seal, Writer, WriterConfig, u
 use tidemark_core::archive::{Archiver, Job, Now, Purpose, Standing, Trail};
 use tidemark_core::status::Status;
 use tidemark_log::{Entry, Index};
+use tidemark_server::DirectoryLock;
 use tidemark_store::{Donors, RECONCILED_VERSION, StateReply, StateRequest, StoreConfig};
 use tidemark_task::{errln, outln};
 
@@ -29,22 +30,33 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     crate::machine::fit_tool_into_cgroup(crate::machine::ARCHIVE_BYTES_MIN)?;
     ensure!(!args.local, "--local needs a new directory, and no key");
     ensure!(
-        args.base.is_none() && !args.resume,
-        "--base and --resume are for a new directory. A backup to an archive sends only what is new anyway"
+        args.base.is_none(),
+        "--base is for a new directory. A backup to an archive sends only what is new anyway"
+    );
+    ensure!(
+        !args.resume || args.work_dir.is_some(),
+        "with an archive, --resume needs a --work-dir, which keeps the list of what has been sent"
     );
     let seal = Seal::from_file(args.archive_key_file.as_deref())?;
     if let Location::Directory(path) = &args.backup {
         crate::private::become_owner_of_archive(path)?;
     }
     let parent = args.work_dir.clone().unwrap_or_else(std::env::temp_dir);
-    let work = work_dir::create_in(&parent)
-        .with_context(|| format!("cannot write in {}", parent.display()))?;
+    let cannot_write = || format!("cannot write in {}", parent.display());
+    let (work, _lock, _scratch) = if args.resume {
+        let work = parent.join("archive.partial");
+        let lock = DirectoryLock::take(&work).with_context(cannot_write)?;
+        (work, Some(lock), None)
+    } else {
+        let scratch = work_dir::create_in(&parent).with_context(cannot_write)?;
+        (scratch.path().to_owned(), None, Some(scratch))
+    };
     let writer = Writer::open(WriterConfig {
         location: args.backup.clone(),
         seal,
         purpose: Purpose::OneBase,
         keep: args.archive_keep,
-        work: work.path().join("base"),
+        work: work.join("base"),
         run_bytes_max: 0,
         store: StoreConfig::for_tool(),
     })?;

@@ -62,7 +62,7 @@ pub struct Args {
     // backups. It saves copying again what an interrupted try had fetched, a gain that was not
     // measured. Turn it on for a backup that takes long enough to be interrupted. See
     // journal/decisions/046-catch-up-at-scale.md.
-    /// Keep an unfinished backup in BACKUP.partial, and go on from there if it exists
+    /// Keep an unfinished backup in BACKUP.partial, or for an archive in --work-dir, and go on from there if it exists
     #[arg(long)]
     resume: bool,
     /// Encrypt the backup with this key. That makes it an archive, in a directory too

@@ -660,6 +660,12 @@ impl Archiver {
         self.view.as_ref()?.manifest.basing.map(|it| it.taker == self.settings.process)
     }
 
+    /// Whether it has seen the archive, and has no base to go on with there.
+    pub fn has_no_basing(&self) -> bool {
+        self.view.as_ref().is_some_and(|it| it.manifest.number > 0)
+            && self.holds_basing() != Some(true)
+    }
+
     /// The recent failures that no success has followed, oldest first.
     pub fn failures(&self) -> impl Iterator<Item = (Job, &str)> {
         self.faults.iter()

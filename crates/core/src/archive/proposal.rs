@@ -74,7 +74,7 @@ impl Archiver {
     }
 
     /// A leader writes only until a follower relieves it, unless none can.
-    fn is_settled(&self, view: &View, now: Now, standing: &Standing) -> bool {
+    fn is_settled(view: &View, now: Now, standing: &Standing) -> bool {
         standing.leader != Some(standing.member)
             || standing.rank == 0
             || now.elapsed >= view.writer_since + LAG_MILLIS_MAX
@@ -172,8 +172,8 @@ impl Archiver {
             }
             BaseWork::Resting(_) if own.is_none() => {
                 // Others step in only if the writer keeps failing.
-                let is_first =
-                    is_backup || (self.is_writer(standing) && self.is_settled(view, now, standing));
+                let is_first = is_backup
+                    || (self.is_writer(standing) && Self::is_settled(view, now, standing));
                 let wait =
                     if is_first && next.basing.is_none() { 0 } else { patience_for(next.basing) };
                 let is_free = wait == 0 || view.asked_at >= view.basing_since + wait;

@@ -219,7 +219,9 @@ fn a_base_that_is_broken_or_lacks_values_replaces_no_better_one() {
         for (born, flaw) in (1..).zip(flaws) {
             let object = Some(ObjectId::new(born, OBJECT.0));
             manifest.add_base(Base { object, ..base(10 * born, Some(1)) });
-            flaw.into_iter().for_each(|it| manifest.holes.add_base(born, it));
+            if let Some(flaw) = flaw {
+                manifest.holes.add_base(born, flaw);
+            }
         }
         manifest.prune(50);
         let for_the_present = manifest.base_for(Index(60)).unwrap().index.0;

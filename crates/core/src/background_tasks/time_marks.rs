@@ -83,7 +83,7 @@ impl BackgroundTask for TimeMarks {
             let is_full = self.intervals.len() >= INTERVALS_MAX;
             match self.intervals.back_mut() {
                 Some((began, last)) if now.abs_diff(*began) < INTERVAL_MILLIS || is_full => {
-                    *last = mark
+                    *last = mark;
                 }
                 _ => self.intervals.push_back((now, mark)),
             }

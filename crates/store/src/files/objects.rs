@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use tidemark_disk::{Disk, File, Lock, OpenMode, RealDisk, Stat};
 
 use crate::error::ObjectFailure;
-use crate::repair::loss::Losses;
 
 /// A file is cut into objects of this size, and a shorter last one. This is part of the stored format.
 pub(crate) const OBJECT_BYTES: usize = if cfg!(test) { 96 << 10 } else { 16 << 20 };
@@ -49,9 +48,6 @@ pub trait Sink: Objects {
     fn put_slots(&self, bytes: Bytes) -> Result<ObjectId, String> {
         self.put(bytes)
     }
-
-    /// Is told what the backup lacks, before its tables are stored.
-    fn note_losses(&self, _losses: Losses) {}
 }
 
 /// A file that is kept as objects.

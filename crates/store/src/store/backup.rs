@@ -16,7 +16,7 @@ use crate::files::objects::{ObjectDisk, Sink};
 use crate::rows::rocks::options::block_cache;
 use crate::transfer::{
     Backup, BackupDonor, Donors, FetchPlan, Fetcher, Held, Listing, StateReceiver, StoredBackup,
-    fetch, unlisted_checkpoint,
+    database_in, fetch, unlisted_checkpoint,
 };
 
 /// A backup asks for so many checkpoints, if its donor cannot list their values.
@@ -74,7 +74,7 @@ impl Store {
         let stored = with_a_listed_checkpoint(fetch).and_then(|staged| {
             let losses = Backup::on(None, staged.files.clone(), staged.listing.clone()).losses();
             let send = |losses| {
-                sink.note_losses(losses);
+                donors.note_losses(losses);
                 let database = (&*staged.files, staged.listing);
                 StoredBackup::of_database(database, base, &*sink, receiver.deleter())
             };
@@ -84,6 +84,13 @@ impl Store {
         drop(receiver);
         let trash = factory.context.directory.trash();
         RealDisk.remove_all(&trash).at(&trash).and(stored)
+    }
+
+    /// Deletes the tables that an interrupted [`Self::back_up_to`] has left under `work`, and keeps what stands for its values.
+    pub fn drop_tables_of_backup(work: &Path) -> Result<(), StoreError> {
+        let directory = StateDirectory::new(work);
+        let paths = [database_in(&directory), directory.trash()];
+        paths.iter().try_for_each(|path| RealDisk.remove_all(path).at(path))
     }
 
     /// Takes a snapshot, closes the state, and turns its database into a backup, from where the caller moves it.

@@ -24,6 +24,7 @@ use crate::error::StoreError;
 use crate::files::checksum::{FileInfo, PIECE_BYTES, digest};
 use crate::parallel::in_order;
 use crate::pass::Checked;
+use crate::repair::loss::Losses;
 
 /// How many requests for one file are under way at a time, so that neither a round trip nor one end's disk leaves the
 /// other end idle.
@@ -72,6 +73,9 @@ pub trait Donors: Sync {
 
     /// Is told from time to time whether the copy of the values gains on the writes.
     fn note_gaining(&self, _is_gaining: bool) {}
+
+    /// Is told what a backup to a [`Sink`](crate::Sink) lacks, before its tables are stored.
+    fn note_losses(&self, _losses: Losses) {}
 
     /// Is told how far the fetch has checked all rows, against the donor's and against the values. That takes
     /// minutes in a large state, and little arrives meanwhile.

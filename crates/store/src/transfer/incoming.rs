@@ -94,6 +94,11 @@ impl StagedCheckpoint {
     }
 }
 
+/// Where a try puts its database together.
+pub(crate) fn database_in(directory: &StateDirectory) -> PathBuf {
+    directory.incoming().join(DATABASE)
+}
+
 /// Manages `incoming/`, which holds at most one state.
 pub(crate) struct StateReceiver {
     directory: StateDirectory,

@@ -47,7 +47,7 @@ pub use self::donors::{Donors, REQUESTS_MAX};
 pub use self::fetch::FetchPlan;
 pub(crate) use self::fetch::{Fetcher, Held, fetch};
 pub use self::incoming::StagedCheckpoint;
-pub(crate) use self::incoming::StateReceiver;
+pub(crate) use self::incoming::{StateReceiver, database_in};
 pub use self::listing::Listing;
 pub(crate) use self::mend::Damaged;
 pub(crate) use self::mend::{Mending, logged_entries};

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidemark_archive::{Ledger, snapshot};
 use tidemark_core::Failure;
 use tidemark_etcd::{grpc, pb};
 use tidemark_log::Index;
-use tidemark_store::{Donors, FetchPlan, StateReply, StateRequest};
+use tidemark_store::{Donors, FetchPlan, Losses, StateReply, StateRequest};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -56,7 +57,12 @@ async fn send(service: &Service, replies: &mut Replies) -> Result<(), Failure> {
     backup::await_applied(&service.backend, acknowledged).await;
 
     let (pieces, mut waiting) = mpsc::channel(1);
-    let source = Source { member: Arc::clone(member), work: work.clone(), pieces: pieces.clone() };
+    let source = Source {
+        member: Arc::clone(member),
+        work: work.clone(),
+        pieces: pieces.clone(),
+        losses: Mutex::default(),
+    };
     let config = config.clone();
     let output = move |mut bytes: Bytes| {
         while !bytes.is_empty() {
@@ -71,7 +77,7 @@ async fn send(service: &Service, replies: &mut Replies) -> Result<(), Failure> {
         let written = snapshot::write(&source, plan, (&source.work, config), Box::new(output));
         let _ = fs::remove_dir_all(&source.work);
         drop(turn);
-        written
+        written.map(|()| source.losses.into_inner())
     });
     let write = async {
         let written = write.await.map_err(|why| Failure::Unavailable(why.to_string()))?;
@@ -105,6 +111,7 @@ struct Source {
     member: Arc<Member>,
     work: PathBuf,
     pieces: mpsc::Sender<Bytes>,
+    losses: Mutex<Losses>,
 }
 
 impl Donors for Source {
@@ -117,6 +124,10 @@ impl Donors for Source {
             self.member.check_room(&self.work)?;
         }
         self.member.ask(donor, request)
+    }
+
+    fn note_losses(&self, losses: Losses) {
+        *self.losses.lock() = losses;
     }
 
     fn local_checkpoint(&self, id: u64) -> Option<PathBuf> {

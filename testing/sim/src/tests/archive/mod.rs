@@ -87,7 +87,6 @@ fn swap_mount(world: &mut World, victim: usize) {
 fn make_trouble(world: &mut World, members: u64, trouble: Trouble) {
     let victim = world.rng.usize(..world.processes.len());
     match (trouble, world.rng.u8(..4)) {
-        (Trouble::SharedUrl, _) => {}
         // The first archive that a member meets is the true one to it.
         (Trouble::Mounts, _) if world.store().newest().is_none_or(|it| it.bases.is_empty()) => {}
         (Trouble::Mounts, _) => swap_mount(world, victim),
@@ -110,7 +109,7 @@ fn make_trouble(world: &mut World, members: u64, trouble: Trouble) {
                     [YEAR_MILLIS, -YEAR_MILLIS, 100_000, -100_000][world.rng.usize(..4)];
             }
         }
-        (Trouble::Clocks, _) => {}
+        (Trouble::Clocks | Trouble::SharedUrl, _) => {}
     }
 }
 

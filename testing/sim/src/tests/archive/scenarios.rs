@@ -135,3 +135,26 @@ fn five_members_send_a_backlog_over_narrow_links_less_than_twice() {
         );
     }
 }
+
+#[test]
+fn a_full_store_is_pruned_once_less_is_to_be_kept() {
+    for seed in 0..6 {
+        let mut world = World::new(seed);
+        world.keep_millis = 10 * KEEP_MILLIS;
+        add_cluster(&mut world, new_cluster(1), [1, 3][seed as usize % 2]);
+        world.processes.iter_mut().for_each(|it| it.retained_entries = 100_000);
+        run_for(&mut world, 7 * KEEP_MILLIS, |_| {}).unwrap();
+        world.stores[SHARED].capacity = Some(world.store().objects.len() + 70);
+        run_for(&mut world, KEEP_MILLIS, |_| {}).unwrap();
+        assert!(last_restorable(&world) + 500 < world.clusters[0].tidemark, "seed {seed}");
+
+        world.keep_millis = KEEP_MILLIS;
+        (0..world.processes.len()).for_each(|it| world.restart(it));
+        run_for(&mut world, 2 * KEEP_MILLIS, |_| {}).unwrap();
+        assert!(
+            last_restorable(&world) + 60 > world.clusters[0].tidemark,
+            "seed {seed}: {:?}",
+            alarms(&world)
+        );
+    }
+}

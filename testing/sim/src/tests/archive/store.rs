@@ -41,6 +41,8 @@ pub struct Store {
     pub added_bases: HashSet<ObjectId>,
     /// How many requests for a turn it has had.
     pub turns: u64,
+    /// It takes no more objects and manifests than this.
+    pub capacity: Option<usize>,
     /// The files that have rotted, and that nobody has read since.
     rotten: BTreeSet<ObjectId>,
     /// The objects that it has lost through no fault of an archiver's, and when that was last noticeable.
@@ -59,6 +61,10 @@ impl Store {
             .map_or(manifest.number == 0 && self.manifests.is_empty(), |it| it == manifest)
     }
 
+    pub fn is_full(&self) -> bool {
+        self.capacity.is_some_and(|it| self.objects.len() + self.manifests.len() >= it)
+    }
+
     pub fn shows(&self, id: &ObjectId) -> bool {
         self.objects.contains_key(id)
     }
@@ -70,7 +76,7 @@ impl Store {
         let fit: Vec<_> = self.objects.iter().filter(|it| is_fit(it.1)).map(|it| *it.0).collect();
         match rng.choice(fit) {
             Some(id) if matches!(self.objects[&id], Object::File) && rng.bool() => {
-                _ = self.rotten.insert(id)
+                self.rotten.insert(id);
             }
             Some(id) => self.destroy(id, now),
             None => {}

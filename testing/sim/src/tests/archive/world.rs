@@ -85,10 +85,12 @@ pub struct World {
     queue: BTreeMap<(u64, u64), (usize, u64, Work)>,
     pub gaps: u64,
     pub sent_bytes: u64,
+    /// What the members are set to keep, when they start.
+    pub keep_millis: u64,
 }
 
 /// A backup is told to keep much less than the members are.
-fn archiver(member: u64, process: u64, trail: Trail) -> Archiver {
+fn archiver(member: u64, process: u64, trail: Trail, keep_millis: u64) -> Archiver {
     let hash = |bytes: &[u8]| {
         let mut hasher = DefaultHasher::new();
         bytes.hash(&mut hasher);
@@ -98,7 +100,7 @@ fn archiver(member: u64, process: u64, trail: Trail) -> Archiver {
     Archiver::new(Settings {
         purpose,
         process,
-        keep_millis: Some(if member == 0 { 1000 } else { KEEP_MILLIS }),
+        keep_millis: Some(if member == 0 { 1000 } else { keep_millis }),
         page_spans: 4,
         trail,
         hash: Box::new(hash),
@@ -119,6 +121,7 @@ impl World {
             queue: BTreeMap::new(),
             gaps: 0,
             sent_bytes: 0,
+            keep_millis: KEEP_MILLIS,
         }
     }
 
@@ -136,7 +139,7 @@ impl World {
     pub fn add_process(&mut self, cluster: usize, member: u64, retained_entries: usize) {
         let life = self.rng.u64(..);
         self.processes.push(Process {
-            archiver: archiver(member, life, Trail::default()),
+            archiver: archiver(member, life, Trail::default(), self.keep_millis),
             cluster,
             member,
             life,
@@ -160,7 +163,7 @@ impl World {
         let it = &mut self.processes[process];
         it.life = self.rng.u64(..);
         (it.archiver, it.sound_since) = (
-            archiver(it.member, it.life, it.archiver.trail().clone()),
+            archiver(it.member, it.life, it.archiver.trail().clone(), self.keep_millis),
             it.sound_since.max(self.now),
         );
     }
@@ -314,7 +317,8 @@ impl World {
     }
 
     fn finish_run(&mut self, who: (usize, u64), ticket: u64, span: Span, hashes: Vec<u64>) {
-        let (is_sent, mount) = (self.is_sent(who.0), self.processes[who.0].mount);
+        let mount = self.processes[who.0].mount;
+        let is_sent = self.is_sent(who.0) && !self.stores[mount].is_full();
         if is_sent {
             self.stores[mount].objects.insert(span.object, Object::Run(span.clone(), hashes));
         }
@@ -340,6 +344,7 @@ impl World {
             ((process, life), self.clocks(it), it.life == life, it.mount);
         match work {
             Work::Reply(event) if is_alive => self.processes[process].archiver.handle(now, event),
+            Work::Put(..) if self.stores[mount].is_full() => {}
             Work::Put(id, object) => drop(self.stores[mount].objects.insert(id, object)),
             Work::FinishRun(ticket, span, hashes) => self.finish_run(who, ticket, span, hashes),
             Work::FinishBase(born, files) if is_alive => {
@@ -418,7 +423,7 @@ impl World {
     }
 
     fn create(&mut self, mount: usize, creation: Creation) -> Result<Event, String> {
-        let Creation { manifest, pages, predecessor, runs, base, .. } = creation;
+        let Creation { manifest, pages, predecessor, runs, base, needs_room } = creation;
         assert_eq!(Manifest::decode(&manifest.encode()).as_ref(), Some(&manifest));
         let store = &mut self.stores[mount];
         if !store.has(&predecessor) {
@@ -427,6 +432,14 @@ impl World {
             return Ok(Event::Unshown(Unshown::Run));
         } else if base.is_some_and(|it| !store.objects.contains_key(&it)) {
             return Ok(Event::Unshown(Unshown::Base));
+        }
+        if needs_room {
+            for _ in 0..store.manifests.len().saturating_sub(2).min(4) {
+                store.manifests.pop_first();
+            }
+        }
+        if store.is_full() {
+            return Ok(Event::Failed(Job::Create, "it is full".to_owned()));
         }
         store
             .objects
