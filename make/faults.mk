@@ -12,10 +12,11 @@ FAULTS := target/release/tidemark-faults
 drill: build
 	$(FAULTS) drill --seed $(SEED) $(DRILL)
 
-# Every scenario in both modes, four times each.
+# Every scenario in both modes, four times each, and then with an archive.
 faults: build
 	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4
 	$(FAULTS) run --seed $(SEED) --runs 8 --jobs 4 --scenario old-majority-wakes,tables-rot-everywhere --out out/faults-extra
+	$(FAULTS) run --seed $(SEED) --runs 4 --jobs 4 --archive --out out/faults-archive
 
 # Every scenario in both modes at 40,000 writes/s. It needs 12 idle cores and 50 GB, because the
 # runner holds the five disks in memory. A cluster is judged and replaced once it has 4 million writes.

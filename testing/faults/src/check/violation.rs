@@ -36,6 +36,8 @@ pub enum Promise {
     LossIsReported,
     /// A node that cannot serve says why.
     SaysWhy,
+    /// An archive catches up unaided, is whole, and restores what the cluster has.
+    ArchiveRestores,
     /// The run itself did too little, or could not be decided, to prove anything.
     Conclusive,
 }
@@ -56,6 +58,7 @@ impl fmt::Display for Promise {
             Self::StaysUp => "a node stays up",
             Self::LossIsReported => "a loss is reported",
             Self::SaysWhy => "a node that waits says why",
+            Self::ArchiveRestores => "the archive restores the ledger",
             Self::Conclusive => "the run is conclusive",
         })
     }

@@ -23,6 +23,7 @@ pub(super) fn run(args: &Args) -> Result<()> {
         settings: args.settings(cluster),
         binary: args.binary(),
         arguments: runner::node_arguments(args.rate),
+        has_archive: false,
         disks,
         scenarios: Vec::new(),
         duration: Some(Duration::from_secs(args.seconds)),

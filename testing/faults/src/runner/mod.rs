@@ -8,6 +8,7 @@
 //! The seed decides the requests, the scenarios and every choice in them. It cannot decide how the
 //! kernel schedules five processes, so the same seed gives the same faults but not the same bytes.
 
+mod archive;
 mod batch;
 mod damage;
 mod harness;
@@ -62,6 +63,12 @@ pub struct Args {
     /// Judge a cluster once it has this many writes, and play the remaining scenarios on a new one
     #[arg(long)]
     pub cluster_writes: Option<u64>,
+    // Off by default, because it leaves out the scenarios that make a new cluster, and its bases
+    // compete with the load. It gains a check of the archive under every other fault. Turn it on
+    // after a change to the archive. See journal/decisions/760-the-archive-believes-only-its-store.md.
+    /// Give each cluster an archive, and compare what that restores with the cluster at the end
+    #[arg(long)]
+    pub archive: bool,
     /// Play only these scenarios
     #[arg(long, alias = "story", value_delimiter = ',', value_parser = PossibleValuesParser::new(scenario_names()))]
     pub scenario: Vec<String>,
@@ -142,6 +149,7 @@ pub fn run(args: &Args) -> Result<()> {
             settings: RunSettings { system, mode, seed, rate, sizes, api },
             binary: args.binary.clone().unwrap_or_else(|| system.binary()),
             arguments: if is_tidemark { arguments } else { Vec::new() },
+            has_archive: args.archive && is_tidemark,
             disks,
             scenarios: args.scenario.clone(),
             duration: args.seconds.map(Duration::from_secs),

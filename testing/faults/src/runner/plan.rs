@@ -10,6 +10,7 @@ use clap::builder::PossibleValue;
 use tidemark_cluster::{ClusterSpec, System, node_name, remove_dir_if_present};
 use tidemark_harness::mount::{self, BlobEvent};
 
+use super::archive;
 use super::damage;
 use super::harness::{ALL, Harness, NODES, PromiseBroken};
 use super::scenarios::{EXTRA_SCENARIOS, Needs, SCENARIOS, Scenario, bootstrap};
@@ -39,6 +40,8 @@ pub struct RunPlan {
     pub binary: PathBuf,
     /// Added to every node's command line.
     pub arguments: Vec<String>,
+    /// Whether they write an archive, which is judged at the end.
+    pub has_archive: bool,
     /// What the nodes keep their files on.
     pub disks: Disks,
     /// The names of the scenarios to play, or none for all that can be.
@@ -79,11 +82,13 @@ impl RunPlan {
         progress: &dyn Fn(&str, u64),
     ) -> Result<Report> {
         self.clear_dir()?;
+        let archive = self.has_archive.then_some(std::path::absolute(self.dir.join("archive"))?);
+        let archive_flag = archive.iter().map(|it| format!("--archive={}", it.display()));
         let spec = ClusterSpec {
             binary: self.binary.clone(),
             mode: self.settings.mode,
             nodes: NODES,
-            arguments: self.arguments.clone(),
+            arguments: self.arguments.iter().cloned().chain(archive_flag).collect(),
             proxied: true,
             ..ClusterSpec::new(self.settings.system, std::path::absolute(&self.dir)?)
         };
@@ -94,6 +99,10 @@ impl RunPlan {
 
         progress("reading every key", harness.run.load.progress().writes);
         harness.run.read_everything();
+        if let Some(archive) = archive.filter(|_| harness.run.violations.count() == 0) {
+            let judged = archive::judge(&mut harness, &archive);
+            report_runner_failure(&mut harness, judged);
+        }
         if harness.run.violations.count() == 0 {
             let inspected = inspect_all(&mut harness).and_then(|()| compare_rows(&mut harness));
             report_runner_failure(&mut harness, inspected);
@@ -149,7 +158,9 @@ impl RunPlan {
             ("scenario", (!self.scenarios.is_empty()).then(|| self.scenarios.join(","))),
             ("system", (system != System::Tidemark).then(|| system.to_string())),
         ];
-        flags.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?))).collect()
+        let flags =
+            flags.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?)));
+        flags.chain(self.has_archive.then(|| "--archive".to_owned())).collect()
     }
 
     /// Removes what an earlier run left, dead mounts included.
@@ -177,7 +188,9 @@ impl RunPlan {
         let wanted =
             SCENARIOS.iter().filter(|scenario| self.scenarios.is_empty() || named(scenario));
         let extra = EXTRA_SCENARIOS.iter().filter(named);
-        let playlist: Vec<_> = wanted.chain(extra).filter(can_play).collect();
+        let is_fit =
+            |it: &&Scenario| !(self.has_archive && archive::UNFIT_SCENARIOS.contains(&it.name));
+        let playlist: Vec<_> = wanted.chain(extra).filter(can_play).filter(is_fit).collect();
         ensure!(
             !playlist.is_empty(),
             "none of these scenarios can be played on this system, disk and load"

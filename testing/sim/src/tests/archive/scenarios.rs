@@ -11,6 +11,7 @@ pub fn notice(mutant: Mutant) -> Option<bool> {
     let scenario = match mutant {
         Mutant::ForgetOwnHistory => clone_outlasts_the_original,
         Mutant::BelieveManifest => last_run_is_lost,
+        Mutant::PruneLastGoodCopy => value_is_lost,
         _ => return None,
     };
     let _activation = activate(Some(mutant));
@@ -62,7 +63,10 @@ fn a_clone_does_not_take_the_archive_over_once_its_log_has_dropped_the_anchor() 
 
 /// The gap is named, and a base ends it long before one is due.
 fn last_run_is_lost(seed: u64) -> Result<(), String> {
-    let mut world = busy_cluster(seed, 3)?;
+    let mut world = World::new(seed);
+    world.keep_millis = 100 * KEEP_MILLIS;
+    add_cluster(&mut world, new_cluster(1), 3);
+    run_for(&mut world, 10_000, |_| {})?;
     let runs = world.store().objects.values().filter_map(|it| match it {
         Object::Run(span, _) if Some(span.last.index + 1) == world.store().newest()?.next => {
             Some(span.object)
@@ -82,6 +86,25 @@ fn last_run_is_lost(seed: u64) -> Result<(), String> {
 #[test]
 fn a_lost_run_raises_the_alarm_until_a_new_base_is_whole() {
     (0..10).try_for_each(last_run_is_lost).unwrap();
+}
+
+/// The world itself requires that each recent revision can still be had with all of its values.
+fn value_is_lost(seed: u64) -> Result<(), String> {
+    let mut world = busy_cluster(seed, 1)?;
+    world.clusters[0].lacks_value_since = Some(world.now);
+    run_for(&mut world, 3 * KEEP_MILLIS, |_| {})?;
+    let has_alarm = alarms(&world).concat().contains("is not pruned");
+    world.clusters[0].lacks_value_since = None;
+    run_for(&mut world, 3 * KEEP_MILLIS, |_| {})?;
+    let is_pruned = world.store().newest().is_some_and(|it| it.pruned_through.0 > 0);
+    (has_alarm && is_pruned && alarms(&world).is_empty())
+        .then_some(())
+        .ok_or_else(|| format!("{has_alarm} {:?}", alarms(&world)))
+}
+
+#[test]
+fn the_last_good_copy_of_a_value_is_kept_until_its_key_is_written_again() {
+    (0..3).try_for_each(value_is_lost).unwrap();
 }
 
 #[test]
