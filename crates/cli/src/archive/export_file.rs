@@ -31,7 +31,7 @@ pub fn rows_in(
             first = if text.is_empty() { number } else { first };
             match line {
                 Ok(line) => {
-                    text += String::from_utf8_lossy(&line).trim_start_matches('\u{feff}').trim()
+                    text += String::from_utf8_lossy(&line).trim_start_matches('\u{feff}').trim();
                 }
                 Err(why) => break Err(why.into()),
             }

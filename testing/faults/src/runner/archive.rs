@@ -21,7 +21,8 @@ pub(super) const UNFIT_SCENARIOS: [&str; 4] =
     ["accept-loss", "stale-recovery", "old-majority-returns", "old-majority-wakes"];
 
 /// The revision and the value of each key.
-type Rows = BTreeMap<Vec<u8>, (i64, Vec<u8>)>;
+type Rows = BTreeMap<Vec<u8>, Row>;
+type Row = (i64, Vec<u8>);
 
 /// Call it once the load has stopped.
 pub(super) fn judge(harness: &mut Harness, archive: &Path) -> Result<()> {
@@ -100,7 +101,7 @@ async fn rows_of_cluster(client: &Client) -> Result<(i64, Rows)> {
     }
 }
 
-fn row_of(line: &str) -> Result<(Vec<u8>, (i64, Vec<u8>))> {
+fn row_of(line: &str) -> Result<(Vec<u8>, Row)> {
     let row: Value = serde_json::from_str(line)?;
     let bytes = |field: &str| {
         anyhow::Ok(STANDARD.decode(row[field].as_str().context("a line lacks a field")?)?)

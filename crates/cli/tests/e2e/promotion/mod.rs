@@ -298,8 +298,8 @@ async fn the_archive_decides_between_two_regions_and_halts_an_old_cluster_that_n
         it.archive.as_ref().is_some_and(|it| it.archived_index >= last && it.alarm.is_none())
     };
     winner.await_status("the archive", has_all).await;
-    let export =
-        async || tidemark(&format!("export {archive} --prefix later --until {last}")).await;
+    // The first base may be of a later revision than that sale, which is then in the gap.
+    let export = async || tidemark(&format!("export {archive} --prefix later")).await;
     assert_eq!(eventually("a new base", export).await.lines().count(), 1);
     winner.kill();
     cluster.nodes[0].start();
