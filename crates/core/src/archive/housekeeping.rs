@@ -205,6 +205,8 @@ impl Housekeeping {
     pub fn cutoff(&self, manifest: &Manifest, now: Now) -> Option<u64> {
         mutant!(PruneByOneClock => return Some(now.unix.saturating_sub(self.keep_millis?)));
         let last = match (self.purpose, manifest.last_mark()) {
+            // A full store takes no manifest that only moves that date on.
+            (Purpose::Continuous, Some(mark)) if self.is_store_full(now.elapsed) => mark,
             (Purpose::Continuous, Some(mark)) => {
                 mark.min(manifest.pruned_at + 2 * self.interval_millis())
             }

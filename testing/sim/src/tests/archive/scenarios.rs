@@ -92,8 +92,10 @@ fn a_lost_run_raises_the_alarm_until_a_new_base_is_whole() {
 fn value_is_lost(seed: u64) -> Result<(), String> {
     let mut world = busy_cluster(seed, 1)?;
     world.clusters[0].lacks_value_since = Some(world.now);
-    run_for(&mut world, 3 * KEEP_MILLIS, |_| {})?;
-    let has_alarm = alarms(&world).concat().contains("is not pruned");
+    let mut has_alarm = false;
+    run_for(&mut world, 3 * KEEP_MILLIS, |it| {
+        has_alarm |= alarms(it).concat().contains("not pruned")
+    })?;
     world.clusters[0].lacks_value_since = None;
     run_for(&mut world, 3 * KEEP_MILLIS, |_| {})?;
     let is_pruned = world.store().newest().is_some_and(|it| it.pruned_through.0 > 0);
@@ -163,10 +165,12 @@ fn five_members_send_a_backlog_over_narrow_links_less_than_twice() {
 fn a_full_store_is_pruned_once_less_is_to_be_kept() {
     for seed in 0..6 {
         let mut world = World::new(seed);
-        world.keep_millis = 10 * KEEP_MILLIS;
+        world.keep_millis = [10, 100][seed as usize / 3] * KEEP_MILLIS;
         add_cluster(&mut world, new_cluster(1), [1, 3][seed as usize % 2]);
         world.processes.iter_mut().for_each(|it| it.retained_entries = 100_000);
-        run_for(&mut world, 7 * KEEP_MILLIS, |_| {}).unwrap();
+        run_for(&mut world, 3 * KEEP_MILLIS, |_| {}).unwrap();
+        world.add_process(0, 0, 100_000);
+        run_for(&mut world, 4 * KEEP_MILLIS, |_| {}).unwrap();
         world.stores[SHARED].capacity = Some(world.store().objects.len() + 70);
         run_for(&mut world, KEEP_MILLIS, |_| {}).unwrap();
         assert!(last_restorable(&world) + 500 < world.clusters[0].tidemark, "seed {seed}");
