@@ -70,6 +70,15 @@ pub enum Input<'a, C> {
     /// The process has been frozen for long enough that an operator may have replaced its cluster. This
     /// comes before any input that has arrived meanwhile.
     StoodStill,
+    /// The commit that this machine has recorded. It comes before any tick or message.
+    RecordedCommit(tidemark_replica::KnownCommit),
+    /// The host has begun to look at the archive, after a start or a standstill. It follows that moment's `Clock`.
+    ArchiveAsked {
+        /// Whether it was a standstill.
+        has_stood_still: bool,
+    },
+    /// The archive's last commit, if it has any and could be read.
+    ArchiveAnswered(Option<tidemark_replica::KnownCommit>),
     /// The node is about to stop, and should pass its leadership on. `Output::SteppedDown` follows.
     StepDown,
 

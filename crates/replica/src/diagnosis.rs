@@ -5,7 +5,7 @@ use crate::cluster::bootstrap;
 use crate::cluster::status_exchange::StatusExchange;
 use crate::ids::Name;
 use crate::node::context::Context;
-use crate::safety::{quorum, sole_voter, trust};
+use crate::safety::{known_commit, quorum, sole_voter, trust};
 use crate::serving::catch_up::StateTracker;
 use crate::serving::fetch::Fetch;
 use crate::serving::fitness::Fitness;
@@ -65,6 +65,10 @@ pub(crate) fn waiting(
             waiting @ Waiting::DisksGone { .. } => {
                 cx.identity.left_address().map_or(waiting, |own| Waiting::Moved(own.to_owned()))
             }
+            // The advice to vouch would otherwise hide what speaks against that.
+            waiting @ Waiting::Unconfirmed { .. } => {
+                known_commit::lacked_by_all(cx).map_or(waiting, Waiting::BehindCommit)
+            }
             Waiting::Election if record.is_some() => {
                 let members = record.into_iter().flat_map(|it| it.others().cloned()).collect();
                 Waiting::BehindRecord { members }
@@ -73,7 +77,9 @@ pub(crate) fn waiting(
                 Waiting::MayNotBeAlone { awaited: awaited.into_iter().cloned().collect() }
             }
             Waiting::Election if cx.me().is_none() => Waiting::Joining,
-            Waiting::Election => why_no_pair(cx).unwrap_or(Waiting::Election),
+            Waiting::Election => (known_commit::lacked_by_all(cx).map(Waiting::BehindCommit))
+                .or_else(|| why_no_pair(cx))
+                .unwrap_or(Waiting::Election),
             waiting => waiting,
         });
     }

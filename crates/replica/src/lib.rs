@@ -70,6 +70,7 @@ pub use saved::doubt::Doubt;
 pub use saved::hashes::Sample;
 pub use saved::host::Host;
 pub use saved::identity::{FormerIdentity, Halt, Identity, Rejoin};
+pub use saved::known_commit::{CommitSource, KnownCommit};
 pub use saved::loss::{Loss, Losses};
 pub use saved::membership::{
     Candidate, ClusterConfig, Lineage, Member, Membership, Role, Succession, Successor, Vacancy,

@@ -28,6 +28,7 @@ use crate::observe::metrics::{Metrics, Stage};
 use crate::observe::reporter::StatusReporter;
 use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
+use crate::outside_commits::{ArchiveLook, CommitFile};
 use crate::peer::catch_up::{CatchUp, CatchUpEvent};
 use crate::peer::{Links, PeerEvent, Receiver, RosterPublisher};
 use crate::polling::{self, Polling};
@@ -54,6 +55,8 @@ pub(crate) struct Driver {
     pub roster: RosterPublisher,
     /// This is `None` if the path of the log cannot be resolved.
     pub recorder: Option<Recorder>,
+    pub commit_file: Option<CommitFile>,
+    pub archive_look: ArchiveLook,
     pub readers: Readers,
     pub catch_up: CatchUp,
     pub reporter: StatusReporter,
@@ -150,6 +153,7 @@ impl Driver {
         let mut events = Vec::new();
         let mut cpu = ThreadCpu::of_this_thread();
         let mut last_round = (Instant::now(), SystemTime::now());
+        self.look_at_archive(false);
         loop {
             let has_work = self.has_work();
             let ticked =
@@ -158,6 +162,7 @@ impl Driver {
             if time_between(std::mem::replace(&mut last_round, round), round) > STANDSTILL + tick {
                 self.woke_at = Some(Instant::now());
                 self.core.handle(Input::StoodStill);
+                self.look_at_archive(true);
                 self.core.replica().addresses().keys().for_each(|name| self.links.hurry(name));
             }
             self.core.handle(Input::Clock(machine_clock()));
@@ -304,8 +309,19 @@ impl Driver {
         if let Some(recorder) = &mut self.recorder {
             recorder.tick(replica.machine_record(), now);
         }
+        if let Some(file) = &mut self.commit_file {
+            file.tick(replica.commit_to_record(), now);
+        }
         self.reporter.tick(self.core.replica());
         self.scheduling.inform(&self.catch_up.scheduler, &self.log, self.core.replica());
+    }
+
+    fn look_at_archive(&mut self, has_stood_still: bool) {
+        let is_needed = has_stood_still || !self.core.replica().identity().doubt.is_confirmed();
+        if is_needed && self.archive_look.begin() {
+            self.core.handle(Input::Clock(machine_clock()));
+            self.core.handle(Input::ArchiveAsked { has_stood_still });
+        }
     }
 
     fn handle(&mut self, event: Event, now: Instant) -> Flow {
@@ -384,6 +400,7 @@ impl Driver {
                 return Break(Ok(Exit::Restart));
             }
             Event::Promoted(claim) => self.core.handle(Input::Promoted(claim)),
+            Event::ArchiveAnswered(commit) => self.core.handle(Input::ArchiveAnswered(commit)),
             Event::Restart => return Break(Ok(Exit::Restart)),
             Event::Stop => self.stop.is_due = true,
         }

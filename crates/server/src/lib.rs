@@ -90,6 +90,7 @@ mod node;
 mod node_dirs;
 pub mod observe;
 mod open;
+mod outside_commits;
 pub mod peer;
 mod pending;
 mod polling;

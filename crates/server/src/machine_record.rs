@@ -15,6 +15,7 @@ use tidemark_replica::MachineRecord;
 use tidemark_task::BackgroundTask;
 
 use crate::config::Config;
+use crate::outside_commits::CommitFile;
 use crate::record_file::{Joined, MountPoints, Record, Source};
 use crate::volume::Volume;
 
@@ -61,6 +62,11 @@ impl Recollection {
 
     pub fn cluster(&self) -> Option<MachineRecord> {
         self.joined().map(|it| it.cluster.clone())
+    }
+
+    /// The runtime directory comes first, and would not outlast the reboot after which the commit is needed.
+    pub fn commit_file(&self) -> Option<CommitFile> {
+        self.files.get(1).map(|lasting| CommitFile::beside(lasting))
     }
 
     /// The recorded mount points, and the one of them at which nothing is mounted now.

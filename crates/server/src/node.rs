@@ -36,6 +36,7 @@ use crate::observe::shared_status::SharedStatus;
 use crate::observe::stage_timer::StageTimer;
 use crate::observe::write_trace::WriteTrace;
 use crate::open::open;
+use crate::outside_commits::ArchiveLook;
 use crate::peer::catch_up::CatchUp;
 use crate::peer::{Handshake, Links, PeerListener, Receiver, RosterPublisher};
 use crate::polling::Polling;
@@ -151,6 +152,8 @@ impl Node {
             links,
             receiver: Receiver::new(driver_runtime.clone(), config.receiver_rate),
             roster,
+            commit_file: recollection.as_ref().and_then(Recollection::commit_file),
+            archive_look: ArchiveLook::new(config, inbox.mailbox(Event::ArchiveAnswered)),
             recorder: recollection.map(Recorder::new),
             readers,
             catch_up: catch_up.clone(),

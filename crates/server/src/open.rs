@@ -55,6 +55,9 @@ pub(crate) fn open(
     if let Some(warning) = missing_volume(identity.mode().is_some() || identity.seed.is_some()) {
         tracing::warn!("{warning}");
     }
+    if let Some(commit) = recollection.and_then(|it| it.commit_file()?.read()) {
+        core.handle(tidemark_core::Input::RecordedCommit(commit));
+    }
     core.set_leader_priority(config.leader_priority);
     core.expire_leases(config.tick());
     core.add_background_task(Sweeping::new(config.tick()));

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use tidemark_core::CpuShares;
 use tidemark_log::Index;
 use tidemark_replica::{
-    ClusterVersion, Host, MachineRecord, Name, RUNTIME_LEASE, SeededNode, Space,
+    ClusterVersion, Host, KnownCommit, MachineRecord, Name, RUNTIME_LEASE, SeededNode, Space,
 };
 
 use crate::agenda::{SECOND, Time, as_duration};
@@ -38,6 +38,8 @@ pub struct Machine {
     pub host: Host,
     /// What it remembers outside its disk.
     pub record: Option<MachineRecord>,
+    /// The commit that it remembers there.
+    pub recorded_commit: Option<KnownCommit>,
     /// The latest cluster version that its next process has.
     pub program: ClusterVersion,
     pub process: Option<Box<Process>>,
@@ -91,6 +93,7 @@ impl Machine {
             address: address_of(number),
             host: Host { machine: Some(number as u64), runtime_dir: 0, booted_at: None },
             record: None,
+            recorded_commit: None,
             program: ClusterVersion::NEWEST,
             process: None,
             incarnation: 0,

@@ -94,6 +94,11 @@ pub struct Plan {
     pub mode: Mode,
     /// Whether the nodes speak peer protocol 10, as they do beside the last release. That tells of no starts.
     pub has_old_protocol: bool,
+    /// Whether each machine records its node's commit. Otherwise that record is as good as lost at every reboot.
+    pub records_commits: bool,
+    /// Whether there is an archive, which has every entry up to the tidemark, and how long it takes to say so.
+    pub has_archive: bool,
+    pub archive_delay: Time,
     /// The initial members. They are the first machines.
     pub initial_members: usize,
     /// Machines that stay off until an operator adds them.
@@ -173,6 +178,8 @@ impl Plan {
             segment_size: 4 << 10,
             marks_commits: true,
             has_old_protocol: false,
+            records_commits: false,
+            has_archive: false,
             keeps_landmarks: true,
             retain_bytes: 1 << 30,
             recent_bytes_max: 1 << 20,
@@ -202,6 +209,9 @@ impl Plan {
                 .copied()
                 .filter(|_| seed >= FIRST_COMPACTING_SEED),
             has_old_protocol: seed % 7 == 6,
+            records_commits: seed % 3 == 1,
+            has_archive: seed % 11 == 10,
+            archive_delay: 3 * TICK,
             log_outweighs_state: Feature::HeavyLog.is_in(seed),
             has_users: Feature::Users.is_in(seed),
             has_upgrades: Feature::Upgrades.is_in(seed),

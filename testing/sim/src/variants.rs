@@ -39,6 +39,7 @@ variants! {
         Call, CallsRefused,
         Message, Dialled, Closed, Refused, Invited, Promoted, Connected, Disconnected, Unreachable, MessagesLost,
         Health, LogRoom, ExtraLogBytes, LogOutweighsState, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
+        RecordedCommit, ArchiveAsked, ArchiveAnswered,
         Log, LogRead, LogReadThrottled, LogCorrupt,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
         CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointExpected,

@@ -174,6 +174,11 @@ impl<C: Client> Core<C> {
             Input::CallsRefused(true) => admission.note_host_full(),
             Input::CallsRefused(false) => {}
             Input::StoodStill => replica.handle_standstill(),
+            Input::RecordedCommit(commit) => replica.recall_recorded_commit(commit),
+            Input::ArchiveAsked { has_stood_still } => {
+                replica.handle_archive_asked(has_stood_still);
+            }
+            Input::ArchiveAnswered(commit) => replica.handle_archive_answered(commit),
             Input::StepDown => self.departure = Some(Departure::begin(replica, router)),
 
             Input::Log(notice) => replica.handle_notice(&notice),

@@ -91,6 +91,10 @@ macro_rules! disks {
             SilenceRenewsLease,
             /// Each restart gives a node that hears no majority another five minutes.
             RestartRenewsLease,
+            /// A rebooted node elects a log that ends before a commit which its machine or the archive has.
+            IgnoreKnownCommit,
+            /// It does not wait for the archive's answer.
+            ElectBeforeArchiveAnswers,
             /// An empty disk comes back under the id of the one that it replaces.
             ReuseDiskId,
         } }

@@ -20,6 +20,7 @@ use crate::protocol::starts::StartsMark;
 use crate::protocol::status::PeerStatus;
 use crate::saved::hashes::Sample;
 use crate::saved::identity::Identity;
+use crate::saved::known_commit::OutsideEvidence;
 use crate::saved::loss::Losses;
 use crate::saved::lost_time::{self, Reading};
 use crate::saved::meetings::SavedMeetings;
@@ -61,6 +62,7 @@ pub(crate) struct Context {
     requested_save: Option<Urgency>,
     pub saved_starts: SavedStarts,
     pub heard_starts: HeardStarts,
+    pub outside: OutsideEvidence,
     pub saved_meetings: SavedMeetings,
 }
 
@@ -82,6 +84,7 @@ impl Context {
             requested_save: None,
             saved_starts,
             heard_starts: HeardStarts::default(),
+            outside: OutsideEvidence::default(),
             saved_meetings: SavedMeetings::new(&identity.meetings),
             now: 0,
             membership_since: 0,

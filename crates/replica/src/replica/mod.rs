@@ -47,14 +47,14 @@ use crate::safety::audit::Audit;
 use crate::safety::fence::Fence;
 use crate::safety::lease::Lease;
 use crate::safety::rollback::RollbackDetector;
-use crate::safety::{fork, trust, version};
+use crate::safety::{fork, known_commit, trust, version};
 use crate::saved::doubt::CatchUpTarget;
 use crate::serving::catch_up::StateTracker;
 use crate::serving::fetch::Fetch;
 use crate::serving::fitness::Fitness;
 use crate::serving::headway::{Headway, STUCK_TICKS};
 use crate::serving::lag::{Holdup, Lag};
-use crate::{Action, Config, Halt, Rejoin, Start};
+use crate::{Action, Config, Halt, KnownCommit, Rejoin, Start};
 
 /// One member of a cluster. See the crate's documentation for what its host must do.
 pub struct Replica {
@@ -263,6 +263,37 @@ impl Replica {
                 self.election.handle_leader_lost(&mut self.cx, &mut self.rng, cause);
             }
         }
+    }
+
+    /// The host has begun to look at the archive, as it does after a start and after a [standstill](Self::handle_standstill).
+    /// Call this after [`Self::set_clock`].
+    pub fn handle_archive_asked(&mut self, has_stood_still: bool) {
+        if self.cx.has_cluster() && (has_stood_still || !self.cx.identity.doubt.is_confirmed()) {
+            known_commit::await_archive(&mut self.cx);
+            if self.is_leader() {
+                self.step_down();
+                let cause = "this node led until it stood still".to_owned();
+                self.election.handle_leader_lost(&mut self.cx, &mut self.rng, cause);
+            }
+        }
+    }
+
+    /// Takes the archive's last commit, if it has any and could be read.
+    pub fn handle_archive_answered(&mut self, commit: Option<KnownCommit>) {
+        if let Some(commit) = commit {
+            known_commit::note(&mut self.cx, commit);
+        }
+        self.cx.outside.look_ends_at = None;
+    }
+
+    /// Takes the commit that this machine has [recorded](Self::commit_to_record). Call this before any tick or message.
+    pub fn recall_recorded_commit(&mut self, commit: KnownCommit) {
+        known_commit::note(&mut self.cx, commit);
+    }
+
+    /// What the machine should keep outside the disk now. `None` leaves the last commit as it is.
+    pub fn commit_to_record(&self) -> Option<KnownCommit> {
+        known_commit::to_record(&self.cx)
     }
 
     /// Moves everything that the host must now do to the end of `actions`.

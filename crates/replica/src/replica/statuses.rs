@@ -10,7 +10,7 @@ use crate::protocol::message::Body;
 use crate::protocol::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::safety::fork::{self};
 use crate::safety::sole_voter;
-use crate::safety::{history_exchange, rollback, supersession, trust};
+use crate::safety::{history_exchange, known_commit, rollback, supersession, trust};
 use crate::saved::doubt::CatchUpTarget;
 use crate::saved::hashes::Sample;
 use crate::saved::lost_time::{Drift, Finding, Reading};
@@ -461,6 +461,7 @@ impl Replica {
             fork::samples_in(status).for_each(|it| self.handle_leaders_sample(it, directive));
         }
         self.end_doubt_if_caught_up();
+        known_commit::forget(&mut self.cx);
         match directive.behind.map(|floor| status.sample_at(floor)) {
             Some(Some(floor)) => self.handle_behind(floor, directive.skip_to),
             Some(None) => {}

@@ -2,6 +2,7 @@
 
 use super::Replica;
 use crate::node::context::Urgency;
+use crate::safety::known_commit;
 use crate::safety::vouching::{self, ProcessTag, VouchError};
 use crate::saved::lost_time::Vouch;
 use crate::serving::waiting::Waiting;
@@ -17,6 +18,7 @@ impl Replica {
     pub fn vouch(&mut self, process: ProcessTag) -> Result<(), VouchError> {
         vouching::check(&self.cx, self.process(), process)?;
         self.is_vouched_for = true;
+        known_commit::overrule(&mut self.cx);
         self.confirm_if_vouched_for();
         Ok(())
     }
@@ -30,6 +32,7 @@ impl Replica {
     pub(super) fn confirm_if_vouched_for(&mut self) {
         if self.confirmed_in_seconds() == Some(0) && !self.cx.has_withdrawn() {
             tracing::info!("confirmed: the operator has vouched for this disk");
+            known_commit::overrule(&mut self.cx);
             self.confirm(Some(Vouch::Given));
             self.note_use_of_vouch();
         }
@@ -54,10 +57,12 @@ impl Replica {
     pub(super) fn advice_on_vouching(&self, waiting: &Waiting) -> String {
         match waiting {
             Waiting::Unconfirmed { rebooted, .. } if rebooted.contains(&self.cx.config.name) => {}
-            Waiting::MayNotBeAlone { .. } | Waiting::BehindRecord { .. } => {}
+            Waiting::MayNotBeAlone { .. }
+            | Waiting::BehindRecord { .. }
+            | Waiting::BehindCommit(_) => {}
             _ => return String::new(),
         }
-        if self.is_vouched_for {
+        if self.confirmed_in_seconds().is_some() {
             return ". This node has been vouched for already, so leave it running. Its disk may have come \
                     from another machine, so it counts in full five minutes after this process started"
                 .to_owned();

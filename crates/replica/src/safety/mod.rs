@@ -6,6 +6,7 @@
 //! | `fence` | When a node of a replaced cluster stops |
 //! | `fork` | Whether two logs have different entries at one position |
 //! | `history_exchange` | Whether a node that is behind the leader's log holds the same history |
+//! | `known_commit` | Which logs the machine's record and the archive rule out |
 //! | `lease` | When a running node that hangs or is cut off counts as rebooted |
 //! | `quorum` | Which voters are enough, when some have rebooted |
 //! | `rollback` | Whether this disk is an old copy |
@@ -19,6 +20,7 @@ pub(crate) mod audit;
 pub(crate) mod fence;
 pub(crate) mod fork;
 pub(crate) mod history_exchange;
+pub(crate) mod known_commit;
 pub(crate) mod lease;
 pub(crate) mod quorum;
 pub(crate) mod rollback;

@@ -162,6 +162,9 @@ pub struct Identity {
     /// Since when on the machine's monotonic clock no majority has answered, while it is confirmed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) out_of_touch_since: Option<u64>,
+    /// The archive's last commit that the operator has given up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) waived_commit: Option<Index>,
     /// What former members remember of this disk, where the operator has vouched for it all the same.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) overruled: BTreeMap<Name, DurableProgress>,
@@ -261,6 +264,7 @@ impl Identity {
             reported: BTreeMap::new(),
             starts: Vec::new(),
             witnessed_open: None,
+            waived_commit: None,
             out_of_touch_since: None,
             clocks: Clocks::default(),
             last_opening: None,

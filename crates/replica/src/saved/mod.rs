@@ -7,6 +7,7 @@
 //! | `history` | The term of every committed entry |
 //! | `host` | Where the disk was last confirmed |
 //! | `identity` | The record that holds the rest |
+//! | `known_commit` | A commit that is kept outside the disks |
 //! | `loss` | Where acknowledged writes may have been lost |
 //! | `lost_time` | Whether this machine was restored with its memory |
 //! | `meetings` | Whether the leader has forgotten its last meeting with this disk |
@@ -22,6 +23,7 @@ pub(crate) mod hashes;
 pub(crate) mod history;
 pub(crate) mod host;
 pub(crate) mod identity;
+pub(crate) mod known_commit;
 pub(crate) mod loss;
 pub(crate) mod lost_time;
 pub(crate) mod meetings;

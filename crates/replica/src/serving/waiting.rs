@@ -4,6 +4,7 @@ use std::fmt;
 
 use tidemark_log::Index;
 
+use crate::saved::known_commit::{CommitSource, KnownCommit};
 use crate::{Halt, Name, Stall, Successor};
 
 /// What a node is waiting for. Each says what, if anything, an operator can do.
@@ -87,6 +88,8 @@ pub enum Waiting {
         /// The other members in that record.
         members: Vec<Name>,
     },
+    /// It has rebooted or stood still, and no voter that answers has this commit.
+    BehindCommit(KnownCommit),
     /// It has rebooted, and has yet to catch up with the leader.
     Confirming,
     /// This member's disk was taken for a copy, and has entries that a relaxed cluster has otherwise lost.
@@ -333,6 +336,21 @@ impl fmt::Display for Waiting {
                  latest disk back. If they are all lost for good, {IF_LOST}. Only if you mean to give \
                  up every later write, run `tidemark vouch` instead",
                 members.join(", ")
+            ),
+            Self::BehindCommit(KnownCommit { index, source, .. }) => write!(
+                f,
+                "{} revision {index} of this cluster, and no voter that answers has it, so their disks \
+                 are old copies. Start the other members, or put the latest disks back. If those are lost \
+                 for good, {IF_LOST}. Only if {}you mean to give up every later write and to use their \
+                 revisions again, run `tidemark vouch` for each node that says this",
+                match source {
+                    CommitSource::Machine => "this machine has recorded",
+                    CommitSource::Archive => "the archive has",
+                },
+                match source {
+                    CommitSource::Machine => "",
+                    CommitSource::Archive => "a clone of the cluster has written to that archive, or ",
+                }
             ),
             Self::Confirming => f.write_str(
                 "this node has rebooted, and is catching up with the leader before it counts in \

@@ -437,6 +437,7 @@ fn calls_for_operator(cluster: Cluster<'_>, membership: &Membership) -> bool {
             | Waiting::Unconfirmed { .. }
             | Waiting::MayNotBeAlone { .. }
             | Waiting::BehindRecord { .. }
+            | Waiting::BehindCommit(_)
             | Waiting::Orphaned
             | Waiting::NeedsInit { .. },
         ) if cluster.leader().is_none() => true,

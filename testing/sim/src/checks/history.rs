@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tidemark_kv::{Effects, MemoryState, link};
 use tidemark_log::{Entry, Index, Mode, Position, Term};
-use tidemark_replica::{DiskId, Kind, Loss, Losses, Member, Membership};
+use tidemark_replica::{CommitSource, DiskId, Kind, KnownCommit, Loss, Losses, Member, Membership};
 
 use crate::agenda::Time;
 use crate::machine::number_of;
@@ -289,6 +289,12 @@ impl History {
     pub fn note_known_commit(&mut self, machine: usize, commit: Position) {
         let known = self.known_commits.entry(machine).or_default();
         *known = commit.max(*known);
+    }
+
+    /// What an archive that is up to date would say.
+    pub fn archived(&self) -> Option<KnownCommit> {
+        let cluster_id = self.membership()?.cluster_id()?;
+        Some(KnownCommit { cluster_id, index: self.tidemark, source: CommitSource::Archive })
     }
 
     pub fn note_tidemark(&mut self, tidemark: Index) {

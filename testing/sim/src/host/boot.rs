@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_core::{AutoCompaction, Core, LogDirectory, Storage, Sweeping};
+use tidemark_core::{AutoCompaction, Core, Input, LogDirectory, Storage, Sweeping};
 use tidemark_kv::Progress;
 use tidemark_log::{Error, Found, Log, Loss, Mode, Position, Step, SteppedLog, Verdict};
 use tidemark_replica::{BootError, Config, Start};
@@ -166,6 +166,10 @@ impl World {
                 let applier = Applier::new(self.disks[machine].snapshot.clone());
                 let mut process = Process::new(machine, core, log, applier);
                 process.is_misconfigured = is_misconfigured;
+                if let Some(commit) = self.machines[machine].recorded_commit {
+                    process.core.handle(Input::RecordedCommit(commit));
+                }
+                self.look_at_archive(&mut process, false);
                 Ok(Ok(process))
             }
             Err(BootFailure::Disk(error)) => Ok(Err(error)),

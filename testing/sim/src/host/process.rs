@@ -15,7 +15,7 @@ use tidemark_kv::OnMiss;
 use tidemark_log::{Index, Position, Step, SteppedLog, Term};
 use tidemark_replica::{Invitation, Pledge, RefusedCaller, SeededNode, Space, Stall};
 
-use crate::agenda::{TICK, Time, as_duration};
+use crate::agenda::{SECOND, TICK, Time, as_duration};
 use crate::checks::replicas::ReplicaSummary;
 use crate::checks::watchers::Watcher;
 use crate::clients::{CallId, Caller, LARGE_REPLY_BYTES_MAX, has_large_reply};
@@ -221,6 +221,7 @@ impl World {
         let machine = process.machine;
         if std::mem::take(&mut process.has_stood_still) {
             process.core.handle(Input::StoodStill);
+            self.look_at_archive(process, true);
             // The server dials every peer again, and each dial ends before the node stops waiting for it.
             for peer in 0..self.machines.len() {
                 self.schedule(machine, (LISTEN_TICKS - 2) * TICK, Work::Link(peer));
@@ -322,6 +323,16 @@ impl World {
         }
     }
 
+    pub fn look_at_archive(&mut self, process: &mut Process, has_stood_still: bool) {
+        if self.plan.has_archive {
+            let (machine, now) = (process.machine, self.now());
+            process.core.handle(Input::Clock(as_duration(self.machines[machine].read_clock(now))));
+            process.core.handle(Input::ArchiveAsked { has_stood_still });
+            let answer = Work::Input(Input::ArchiveAnswered(self.history.archived()));
+            self.schedule(machine, self.plan.archive_delay, answer);
+        }
+    }
+
     fn prefetch(&mut self, process: &Process, mut evaluation: Evaluation) {
         // A miss is of interest only if it parts a write from others.
         let misses = (1..evaluation.count()).map(|_| self.rng.u8(..32) < 4);
@@ -379,6 +390,10 @@ impl World {
         process.ticks += 1;
         if let Some(record) = process.core.replica().machine_record() {
             self.machines[machine].record = Some(record);
+        }
+        let is_due = self.plan.records_commits && process.ticks.is_multiple_of(SECOND / TICK);
+        if let Some(commit) = process.core.replica().commit_to_record().filter(|_| is_due) {
+            self.machines[machine].recorded_commit = Some(commit);
         }
         if !self.machines[machine].io.is_hung(Io::State, self.now()) {
             process.lanes.reading.set_busy(false);

@@ -12,6 +12,7 @@ mod failover;
 mod fetch;
 mod forks;
 mod health;
+mod known_commits;
 mod known_issues;
 mod last_write;
 mod leases;

@@ -33,6 +33,7 @@ use crate::node::consensus::RaftRole;
 use crate::node::context::Context;
 use crate::protocol::message::{Content, RaftMessage, position};
 use crate::protocol::status::PeerStatus;
+use crate::safety::known_commit;
 use crate::safety::quorum::{Voice, awaited_logs, awaited_third, expected_voices, is_quorum};
 use crate::saved::doubt::Doubt;
 use crate::saved::membership::Member;
@@ -233,7 +234,9 @@ impl Election {
             }
             self.rival = self.rival.max(Some((Term(request.term), last, from)));
         }
-        if !cx.identity.doubt.allows_vote_for(last, cx.mode()) {
+        if !cx.identity.doubt.allows_vote_for(last, cx.mode())
+            || !known_commit::allows_leader(cx, last.index)
+        {
             return;
         }
         if is_pre_vote && Term(request.term) > cx.raft.term() {
@@ -391,7 +394,10 @@ impl Election {
     }
 
     fn may_campaign(&mut self, cx: &Context) -> bool {
-        if !cx.is_voter() || cx.durability.stuck_ticks() >= ELECTION_TICKS {
+        if !cx.is_voter()
+            || cx.durability.stuck_ticks() >= ELECTION_TICKS
+            || !known_commit::allows_leader(cx, cx.last().index)
+        {
             return false;
         }
         if cx.membership().majority() > 1 {

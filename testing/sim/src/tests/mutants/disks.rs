@@ -2,7 +2,7 @@
 
 use tidemark_mutant::Mutant;
 
-use crate::tests::{doubt, moves, old_disks, reboots, restores, twins, witnesses};
+use crate::tests::{doubt, known_commits, moves, old_disks, reboots, restores, twins, witnesses};
 
 pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
     Some(match mutant {
@@ -39,6 +39,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::HungLogRenewsLease => twins::an_original_whose_disk_wakes_counts_as_rebooted,
         Mutant::SilenceRenewsLease => twins::an_original_that_was_cut_off_counts_as_rebooted,
         Mutant::RestartRenewsLease => twins::an_original_that_restarts_while_it_is_cut_off_counts_as_rebooted,
+        Mutant::IgnoreKnownCommit => known_commits::two_rolled_back_disks_elect_no_leader_without_a_commit_that_is_known_outside,
+        Mutant::ElectBeforeArchiveAnswers => known_commits::a_rolled_back_sole_voter_waits_until_the_operator_gives_the_writes_up,
         _ => return None,
     })
 }
