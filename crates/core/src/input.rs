@@ -95,6 +95,8 @@ pub enum Input<'a, C> {
     LogReadThrottled(Index),
     /// The log is unreadable up to this index.
     LogCorrupt(Index),
+    /// The bytes of the trail that end at this index.
+    TrailRead(Index, tidemark_replica::TrailBytes),
 
     /// Every view of the state that is taken from now on shows this.
     Applied(Progress, Policy),

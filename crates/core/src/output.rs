@@ -24,6 +24,8 @@ pub enum Output {
         /// acknowledgement early.
         ticket: Ticket,
     },
+    /// Keep, read or drop the trail. A read is answered with `Input::TrailRead`.
+    Trail(tidemark_replica::TrailAction),
     /// Read old entries for a follower, and pass them back as `Input::LogRead`.
     ReadLog {
         /// The first index wanted.

@@ -63,6 +63,7 @@ pub use node::action::Action;
 pub use protocol::health::{Space, Stall};
 pub use protocol::message::{Message, MessageKind, Pledge};
 pub use protocol::status::{InitRequest, InitToken};
+pub use protocol::trail::{TRAIL_UNKNOWN, TrailAction, TrailBytes, TrailOwner};
 pub use replica::Replica;
 pub use safety::fence::SeededNode;
 pub use safety::vouching::{ProcessTag, RUNTIME_LEASE, VouchError};

@@ -32,6 +32,7 @@ use crate::outside_commits::{ArchiveLook, CommitFile};
 use crate::peer::catch_up::{CatchUp, CatchUpEvent};
 use crate::peer::{Links, PeerEvent, Receiver, RosterPublisher};
 use crate::polling::{self, Polling};
+use crate::trail::TrailKeeper;
 use crate::workers::apply::{Applier, Report};
 use crate::workers::readers::{ReaderEvent, Readers};
 use crate::workers::scheduling::Scheduling;
@@ -55,6 +56,7 @@ pub(crate) struct Driver {
     pub roster: RosterPublisher,
     /// This is `None` if the path of the log cannot be resolved.
     pub recorder: Option<Recorder>,
+    pub trail: TrailKeeper,
     pub commit_file: Option<CommitFile>,
     pub archive_look: ArchiveLook,
     pub readers: Readers,
@@ -401,6 +403,9 @@ impl Driver {
             }
             Event::Promoted(claim) => self.core.handle(Input::Promoted(claim)),
             Event::ArchiveAnswered(commit) => self.core.handle(Input::ArchiveAnswered(commit)),
+            Event::TrailRead((through, bytes)) => {
+                self.core.handle(Input::TrailRead(through, bytes))
+            }
             Event::Restart => return Break(Ok(Exit::Restart)),
             Event::Stop => self.stop.is_due = true,
         }
@@ -552,6 +557,7 @@ impl Driver {
                     self.submit(op, ticket, now)?;
                 }
             }
+            Output::Trail(action) => self.trail.perform(action),
             Output::ReadLog { from, through, bytes_max } => {
                 self.catch_up.read_log(from, through, bytes_max);
             }

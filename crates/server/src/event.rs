@@ -37,6 +37,8 @@ pub(crate) enum Event {
     Space(SpaceEvent),
     /// A promotion has made this cluster, which may have replaced this node's.
     Promoted(Claim),
+    /// The bytes of the trail that end at this index.
+    TrailRead((tidemark_log::Index, tidemark_replica::TrailBytes)),
     /// The archive's last commit, if it has any and could be read.
     ArchiveAnswered(Option<tidemark_replica::KnownCommit>),
     /// The node must start again, as a standby.

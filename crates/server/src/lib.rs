@@ -102,6 +102,7 @@ pub mod seed;
 mod sizing;
 mod standby;
 mod storage;
+mod trail;
 mod volume;
 pub mod workers;
 

@@ -45,6 +45,7 @@ use crate::promotion::herald;
 use crate::promotion::record::Record;
 use crate::runtime_thread::RuntimeThread;
 use crate::storage::Storage;
+use crate::trail::TrailKeeper;
 use crate::workers::headroom::Headroom;
 use crate::workers::readers::Readers;
 use crate::workers::scheduling::Scheduling;
@@ -154,6 +155,7 @@ impl Node {
             roster,
             commit_file: recollection.as_ref().and_then(Recollection::commit_file),
             archive_look: ArchiveLook::new(config, inbox.mailbox(Event::ArchiveAnswered)),
+            trail: TrailKeeper::new(&config.data_dir, inbox.mailbox(Event::TrailRead)),
             recorder: recollection.map(Recorder::new),
             readers,
             catch_up: catch_up.clone(),

@@ -99,6 +99,8 @@ pub struct Plan {
     /// Whether there is an archive, which has every entry up to the tidemark, and how long it takes to say so.
     pub has_archive: bool,
     pub archive_delay: Time,
+    /// Whether the hosts store the trail. Otherwise that file is as good as lost.
+    pub keeps_trail: bool,
     /// The initial members. They are the first machines.
     pub initial_members: usize,
     /// Machines that stay off until an operator adds them.
@@ -178,6 +180,7 @@ impl Plan {
             segment_size: 4 << 10,
             marks_commits: true,
             has_old_protocol: false,
+            keeps_trail: false,
             records_commits: false,
             has_archive: false,
             keeps_landmarks: true,
@@ -209,6 +212,7 @@ impl Plan {
                 .copied()
                 .filter(|_| seed >= FIRST_COMPACTING_SEED),
             has_old_protocol: seed % 7 == 6,
+            keeps_trail: seed % 5 != 4,
             records_commits: seed % 3 == 1,
             has_archive: seed % 11 == 10,
             archive_delay: 3 * TICK,

@@ -40,18 +40,18 @@ variants! {
         Message, Dialled, Closed, Refused, Invited, Promoted, Connected, Disconnected, Unreachable, MessagesLost,
         Health, LogRoom, ExtraLogBytes, LogOutweighsState, Clock, TimeOfDay, CpuTime, Tick, StoodStill, StepDown,
         RecordedCommit, ArchiveAsked, ArchiveAnswered,
-        Log, LogRead, LogReadThrottled, LogCorrupt,
+        Log, LogRead, LogReadThrottled, LogCorrupt, TrailRead,
         Applied, Hash, ApplyBlocked, SnapshotBlocked, SnapshotSaved, CompactionPressure, StateCorrupt,
         CheckpointFetched, CheckpointInstalled, CheckpointFailed, CheckpointExpected,
         Prefetched, Drafted, Served, NotPrefetched, NotDrafted, NotRead,
     }
     Output {
-        Send, Log, ReadLog, Apply, Snapshot, SnapshotLimit, WatchLimit,
+        Send, Log, ReadLog, Trail, Apply, Snapshot, SnapshotLimit, WatchLimit,
         FetchCheckpoint, InstallCheckpoint, DiscardCheckpoint,
         Prefetch, Draft, Read, Encode, Discard,
         SteppedDown, Restart, Quit,
     }
-    Action { Log, Send, Apply, ReadLog, SnapshotState, FetchState, Restart, Quit }
+    Action { Log, Send, Apply, ReadLog, Trail, SnapshotState, FetchState, Restart, Quit }
     Operation { Kv, Record, Records, Barrier, PassedRead, Change, MoveLeader, Init, Vouch }
     Change { Add, Promote, Remove, FinishUpgrade, Move, HandOver }
     PeerMessage {
@@ -81,6 +81,7 @@ impl Variant {
             Output::Send(_, PeerMessage::Replica(_)) => "Send",
             Output::Apply { .. } => "Apply",
             Output::ReadLog { .. } => "ReadLog",
+            Output::Trail(_) => "Trail",
             Output::Snapshot => "SnapshotState",
             Output::FetchCheckpoint { .. } => "FetchState",
             Output::Restart => "Restart",

@@ -184,6 +184,7 @@ impl<C: Client> Core<C> {
             Input::Log(notice) => replica.handle_notice(&notice),
             Input::LogRead { from, entries } => replica.handle_log_read(from, entries),
             Input::LogReadThrottled(from) => replica.handle_log_read_throttled(from),
+            Input::TrailRead(through, bytes) => replica.handle_trail_read(through, bytes),
             Input::LogCorrupt(through) => replica.handle_log_corruption(through),
 
             Input::Applied(state, rights) => {
@@ -352,6 +353,7 @@ impl<C: Client> Core<C> {
                 Action::ReadLog { from, through, bytes_max } => {
                     Output::ReadLog { from, through, bytes_max }
                 }
+                Action::Trail(action) => Output::Trail(action),
                 Action::SnapshotState => Output::Snapshot,
                 Action::FetchState { donors, at_least } => {
                     Output::FetchCheckpoint { donors, at_least }

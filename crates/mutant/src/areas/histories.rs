@@ -73,6 +73,12 @@ macro_rules! histories {
             KeepNoRoundSamples,
             /// A member that is behind the log takes the state of a leader that has forgotten their last meeting.
             KeepNoMeetings,
+            /// A member halts for a meeting that the leader has forgotten, although another remembers it.
+            HaltOnLeadersWordAlone,
+            /// No byte is kept of the entries that an absent member misses.
+            KeepNoTrail,
+            /// A member that is behind gives up its log before those bytes have arrived.
+            SkipBeforeTrailArrives,
             /// A node takes a checkpoint from a majority that has led the term of its last commit a second time.
             TrustRepeatedTerm,
             /// A rebooted node serves from its own state once it has caught up with any leader.

@@ -2,7 +2,7 @@
 
 use tidemark_log::{Entry, Index, Op, Ticket};
 
-use crate::{DiskId, Message, Name};
+use crate::{DiskId, Message, Name, TrailAction};
 
 /// One thing for the host to do. None of them may block the thread that runs the replica.
 #[derive(Debug)]
@@ -32,6 +32,8 @@ pub enum Action {
         /// The most that their payloads may add up to. The first is read whatever its size.
         bytes_max: usize,
     },
+    /// Keep, read or drop the trail.
+    Trail(TrailAction),
     /// Take a snapshot of the state, so that the entries in it can leave the log.
     SnapshotState,
     /// Pull a checkpoint from a peer, and install it if `Replica::handle_fetched` says so. After that,

@@ -6,6 +6,7 @@
 //! | `message` | Every message |
 //! | `starts` | What they say of the starts of each other's disks |
 //! | `status` | What each node tells every other, whoever leads |
+//! | `trail` | What they and their hosts say of the bytes that outlast the log |
 
 pub(crate) mod entry;
 pub(crate) mod health;
@@ -13,3 +14,4 @@ pub(crate) mod message;
 pub(crate) mod shared_entries;
 pub(crate) mod starts;
 pub(crate) mod status;
+pub(crate) mod trail;

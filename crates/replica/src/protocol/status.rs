@@ -8,6 +8,7 @@ use tidemark_log::{Index, Mode, Position, Term};
 use crate::ids::{DiskId, Name};
 use crate::protocol::health::Health;
 use crate::protocol::starts::KnownStarts;
+use crate::protocol::trail::TrailNews;
 use crate::saved::hashes::Sample;
 use crate::saved::history::{History, Openings, RecordNews};
 use crate::saved::loss::Losses;
@@ -63,6 +64,8 @@ pub(crate) struct PeerStatus {
     pub met_at: Index,
     /// A program before peer protocol 11 neither sends nor is sent these.
     pub known_starts: Option<KnownStarts>,
+    /// Likewise.
+    pub trail: Option<TrailNews>,
 
     /// The latest cluster version that the sender's build has.
     pub newest_version: ClusterVersion,
@@ -148,6 +151,7 @@ impl PeerStatus {
             witnessed: None,
             met_at: Index(0),
             known_starts: Some(KnownStarts::default()),
+            trail: Some(TrailNews::default()),
             newest_version: ClusterVersion::NEWEST,
             mode,
             peer_address: String::new(),

@@ -47,6 +47,7 @@ use crate::safety::audit::Audit;
 use crate::safety::fence::Fence;
 use crate::safety::lease::Lease;
 use crate::safety::rollback::RollbackDetector;
+use crate::safety::trail::Trail;
 use crate::safety::{fork, known_commit, trust, version};
 use crate::saved::doubt::CatchUpTarget;
 use crate::serving::catch_up::StateTracker;
@@ -94,6 +95,9 @@ pub struct Replica {
     outsiders: trust::Outsiders,
     rollback: RollbackDetector,
     lease: Lease,
+    trail: Trail,
+    /// The tick since which a leader has been seen to have forgotten a meeting.
+    forgotten_since: Option<u64>,
     roll_call: RollCall,
     fence: Fence,
     links: Links,
@@ -140,6 +144,8 @@ impl Replica {
             outsiders: trust::Outsiders::default(),
             rollback,
             lease: Lease::new(stopped_for),
+            trail: Trail::new(),
+            forgotten_since: None,
             roll_call: RollCall::default(),
             fence: Fence::default(),
             links: Links::default(),

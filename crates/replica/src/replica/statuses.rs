@@ -10,12 +10,16 @@ use crate::protocol::message::Body;
 use crate::protocol::status::{LeaderDirective, PeerStatus, Stamp};
 use crate::safety::fork::{self};
 use crate::safety::sole_voter;
+use crate::safety::trail::{self, Comparison};
 use crate::safety::{history_exchange, known_commit, rollback, supersession, trust};
 use crate::saved::doubt::CatchUpTarget;
 use crate::saved::hashes::Sample;
 use crate::saved::lost_time::{Drift, Finding, Reading};
 use crate::saved::meetings::Memory;
 use crate::{Action, DiskId, Halt, InitRequest, Membership, Message, Name, Rejoin};
+
+/// How long another member is given to make up for a meeting that the leader has forgotten.
+const SECOND_WORD_TICKS: u64 = 3 * crate::ELECTION_TICKS;
 
 impl Replica {
     pub(super) fn tick_status_exchange(&mut self) {
@@ -60,11 +64,15 @@ impl Replica {
         if !adoption::may_send_status(&self.cx) {
             return self.exchange.request_broadcast();
         }
-        let Self { cx, state, rollback, leadership, .. } = self;
+        let Self { cx, state, rollback, leadership, trail, .. } = self;
         let echo = cx.peers.stamp(to);
         let floor = echo.map_or(state.readable_floor(cx), |it| state.floor_for(cx, it.disk));
         let samples = fork::samples_for(cx, to, floor);
+        let member = echo.and_then(|it| cx.membership().member(it.disk));
+        let end = member.and_then(|it| Some((it.disk, cx.peers.latest(it)?.trail?.end)));
+        let trail = Some(trail.news_for(cx, end.filter(|it| it.1 > Index(0)), floor.index));
         let status = PeerStatus {
+            trail,
             stamp: Stamp { disk: cx.disk(), process: rollback.process(), tick: cx.now },
             echo,
             witnessed: echo.and_then(|echo| supersession::testimony_for(cx, echo)),
@@ -430,9 +438,15 @@ impl Replica {
         let meetings = &self.cx.identity.meetings;
         let memory = meetings.judge(status.stamp.disk, status.progress, status.met_at);
         match directive.behind.and(Some(memory)) {
-            None | Some(Memory::Kept) => {}
+            None | Some(Memory::Kept) => self.forgotten_since = None,
             Some(Memory::Outdated) => return,
+            Some(Memory::Lost(index)) if fork::is_meeting_seconded(&self.cx, status, index) => {}
             Some(Memory::Lost(index)) => {
+                if self.cx.now
+                    < *self.forgotten_since.get_or_insert(self.cx.now) + SECOND_WORD_TICKS
+                {
+                    return;
+                }
                 return self.handle_contradiction(format!(
                     "the leader has forgotten that it saw this node commit index {index}, and its log \
                      no longer reaches back there"
@@ -452,7 +466,17 @@ impl Replica {
             );
             return self.handle_contradiction(how);
         }
-        if directive.behind.is_some() {
+        if let Some(floor) = directive.behind {
+            match trail::compare(&mut self.cx, status, floor.index) {
+                Comparison::Passed => {}
+                Comparison::Pending => return,
+                Comparison::Differs(index) => {
+                    let how = format!(
+                        "it holds entry {index} as committed, and the leader had another there"
+                    );
+                    return self.handle_contradiction(how);
+                }
+            }
             self.compared_with = Some((status.stamp.disk, self.term()));
         }
         self.target = Some(CatchUpTarget::new(self.term(), directive.target));

@@ -83,6 +83,12 @@ impl Replica {
         }
     }
 
+    /// Takes the bytes that [`TrailAction::Read`](crate::TrailAction::Read) asked for.
+    pub fn handle_trail_read(&mut self, through: Index, bytes: crate::TrailBytes) {
+        self.trail.handle_read(through, bytes);
+        self.exchange.request_broadcast();
+    }
+
     /// Part of the log, ending at `through`, fails its checksums or is missing.
     pub fn handle_log_corruption(&mut self, through: Index) {
         self.state.note_log_corruption(&self.cx, through);
@@ -471,6 +477,7 @@ impl Replica {
             let how = format!("its state differs from a majority's at index {index}");
             return self.handle_contradiction(how);
         }
+        self.trail.keep(&mut self.cx, self.fitness.space().has_room_for_puts());
         let is_leader = self.is_leader();
         self.state.truncate_log(&mut self.cx, &self.fitness, is_leader);
         if is_leader && self.fitness.is_snapshot_due_for_full_member(&self.cx) {

@@ -111,6 +111,21 @@ pub(crate) fn note_meeting(cx: &mut Context, status: &PeerStatus, is_answer: boo
     }
 }
 
+/// Whether another member remembers the meeting at `index` that the leader has forgotten, and has the leader's history
+/// from there on. The leader's disk alone has then gone back, and has lost no entry by it.
+///
+/// A is rolled back to just before its last save, while E is away. If E halted for that, one disk would have taken two members.
+pub(crate) fn is_meeting_seconded(cx: &Context, leader: &PeerStatus, index: Index) -> bool {
+    mutant!(HaltOnLeadersWordAlone => return false);
+    let has_leaders_history = |other: &PeerStatus| {
+        let is_shared = |it: &Sample| it.position.index >= index && leader.samples.contains(it);
+        other.samples.iter().any(|it| it.hash.is_some() && is_shared(it))
+            || other.hashes.iter().any(|it| it.0 >= index && leader.hashes.contains(it))
+    };
+    let mut others = cx.membership().members.iter().filter_map(|it| cx.status_of(it));
+    others.any(|other| other.met_at >= index && has_leaders_history(other))
+}
+
 /// A node that has skipped entries, or has restarted since, keeps the leader's sample of them, if that is committed.
 pub(crate) fn keep_leaders(cx: &mut Context, sample: Sample, directive: &LeaderDirective) {
     let (index, last) = (sample.position.index, cx.last().index);

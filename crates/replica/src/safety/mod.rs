@@ -12,6 +12,7 @@
 //! | `rollback` | Whether this disk is an old copy |
 //! | `sole_voter` | When the only voter may trust its disk after a reboot |
 //! | `supersession` | Which of two running copies of a disk counts |
+//! | `trail` | Whether a member that is behind every log holds a short fork |
 //! | `trust` | Whose messages count |
 //! | `version` | When the cluster's version rises, and which programs may then take part |
 //! | `vouching` | When a runtime directory or the operator confirms a disk |
@@ -26,6 +27,7 @@ pub(crate) mod quorum;
 pub(crate) mod rollback;
 pub(crate) mod sole_voter;
 pub(crate) mod supersession;
+pub(crate) mod trail;
 pub(crate) mod trust;
 pub(crate) mod version;
 pub(crate) mod vouching;

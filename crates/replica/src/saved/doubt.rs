@@ -54,6 +54,9 @@ impl Doubt {
     /// that was synced. The mark on disk may lag behind that, so once the log is known to be
     /// damaged and no exact mark is left, only the end of the term is safe. Otherwise a node that
     /// acknowledged entry 12, and finds a mark of 10, would vote for a log that ends at 10.
+    ///
+    /// An exact mark also covers what a relaxed log had only written. If that counted as synced, an outage of
+    /// the storage that a power cut would explain would leave the cluster with no way on but a recovery.
     pub fn ack_mark_for(found: &Found, mode: Mode) -> Option<Position> {
         let Verdict::PossiblyLost { exact_mark, synced_mark, ended_below_synced_mark, .. } =
             found.verdict
@@ -62,8 +65,10 @@ impl Doubt {
         };
         mutant!(TrustStaleMark => return Some(synced_mark));
         let power_loss_explains_it = mode == Mode::Relaxed && !ended_below_synced_mark;
-        let fallback = if power_loss_explains_it { synced_mark } else { end_of(found.meta.term) };
-        Some(exact_mark.unwrap_or(fallback))
+        if power_loss_explains_it {
+            return Some(synced_mark);
+        }
+        Some(exact_mark.unwrap_or(end_of(found.meta.term)))
     }
 
     /// Replaces the ack mark. This is only for `recover --adopt`, which gives a disk back the ack

@@ -35,7 +35,7 @@ macro_rules! travel_as_they_are {
     )*};
 }
 
-travel_as_they_are!(bool, u64, usize, String, Name, DiskId, InitToken, ClusterVersion);
+travel_as_they_are!([u8; 8], bool, u64, usize, String, Name, DiskId, InitToken, ClusterVersion);
 travel_as_they_are!(Index, Term, Position, History, Openings, Losses, BTreeMap<Name, String>);
 
 impl<T, W: Carries<T>> Carries<Option<T>> for Option<W> {

@@ -11,7 +11,7 @@ use tidemark_kv::has_corrupt_effects;
 use tidemark_log::{Index, Position, Term};
 
 use super::carry::{Carries, WireError, wire_struct};
-use super::status::{KnownStarts, PeerStatus, Reading, Sample, StartsMark};
+use super::status::{KnownStarts, PeerStatus, Reading, Sample, StartsMark, TrailNews};
 use crate::DiskId;
 use crate::protocol::entry::{kind_of, raft_entry};
 use crate::protocol::message::{Body, Content, Message, RaftMessage};
@@ -55,7 +55,7 @@ enum Header {
     /// A status with its `met_at`, which is zero before cluster version 12.
     StatusAfterMeeting(Box<PeerStatus>, Index),
     /// This and the next exist since peer protocol 11.
-    StatusWithStarts(Box<PeerStatus>, Index, KnownStarts),
+    StatusWithStarts(Box<PeerStatus>, Index, KnownStarts, TrailNews),
     Marked(Addressed, StartsMark),
 }
 
@@ -191,15 +191,17 @@ impl Message {
         header: MessageHeader,
         entries: impl Iterator<Item = Result<WireEntry, WireError>>,
     ) -> Result<Self, WireError> {
-        let status = |status: Box<PeerStatus>, met_at, known: Option<KnownStarts>| {
-            let status =
-                status::PeerStatus { met_at, known_starts: known.unpack(), ..status.unpack() };
+        let status = |status: Box<PeerStatus>, met_at, news: Option<(KnownStarts, TrailNews)>| {
+            let (known_starts, trail) = news.map(Carries::unpack).unzip();
+            let status = status::PeerStatus { met_at, known_starts, trail, ..status.unpack() };
             Ok(Self::new(Body::Status(Box::new(status))))
         };
         let (addressed, mark) = match header.0 {
             Header::Status(it) => return status(it, Index(0), None),
             Header::StatusAfterMeeting(it, met_at) => return status(it, met_at, None),
-            Header::StatusWithStarts(it, met_at, known) => return status(it, met_at, Some(known)),
+            Header::StatusWithStarts(it, met_at, known, trail) => {
+                return status(it, met_at, Some((known, trail)));
+            }
             Header::Addressed(addressed) => (addressed, None),
             Header::Marked(addressed, mark) => (addressed, Some(mark.unpack())),
         };
@@ -232,10 +234,14 @@ impl Message {
 impl Header {
     fn of_status(status: &status::PeerStatus, has_starts: bool) -> Self {
         let packed = PeerStatus::pack(status).into();
-        match (status.known_starts.as_ref().filter(|_| has_starts), status.met_at) {
-            (Some(known), met_at) => {
-                Self::StatusWithStarts(packed, met_at, KnownStarts::pack(known))
-            }
+        let news = status.known_starts.as_ref().zip(status.trail.as_ref());
+        match (news.filter(|_| has_starts), status.met_at) {
+            (Some((known, trail)), met_at) => Self::StatusWithStarts(
+                packed,
+                met_at,
+                KnownStarts::pack(known),
+                TrailNews::pack(trail),
+            ),
             (None, Index(0)) => Self::Status(packed),
             (None, met_at) => Self::StatusAfterMeeting(packed, met_at),
         }

@@ -5,7 +5,7 @@ use tidemark_log::{Index, Position, Term};
 
 use super::carry::{wire_enum, wire_struct};
 use super::membership::{Membership, Mode};
-use crate::protocol::{health, starts, status};
+use crate::protocol::{health, starts, status, trail};
 use crate::saved::history::{self, History, Openings};
 use crate::saved::{lost_time, progress};
 use crate::{DiskId, InitToken, Losses, Name};
@@ -50,7 +50,9 @@ wire_struct!(pub(super) PeerStatus carries status::PeerStatus {
     samples: Vec<Sample>,
     term_ends: Vec<Position>,
     asks_for_shares: bool,
-} without met_at, known_starts);
+} without met_at, known_starts, trail);
+
+wire_struct!(pub(super) TrailNews carries trail::TrailNews { end: Index, answer: Option<(Index, [u8; 8])> });
 
 wire_struct!(pub(super) KnownStarts carries starts::KnownStarts {
     count: u64,

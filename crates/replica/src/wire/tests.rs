@@ -50,8 +50,12 @@ fn starts_travel_only_to_a_peer_that_has_protocol_11() {
     let hex = include_str!("samples/status.hex").strip_prefix("00").unwrap();
     let known = r#"{"count": 1, "echoed_count": 2, "latest": [[3,
         {"process": 4, "tick": 5, "opens": 6, "ballot": [7, true], "durable_commit": 8}]]}"#;
-    let with_starts = format!(r#"{{"StatusWithStarts": [{status}, 0, {known}]}}"#);
-    assert_sent_as(&with_starts, &format!("03{hex}00 0102 01 03 040506 0701 08"));
+    let trail = r#"{"end": 9, "answer": [10, [0, 1, 2, 3, 4, 5, 6, 7]]}"#;
+    let with_starts = format!(r#"{{"StatusWithStarts": [{status}, 0, {known}, {trail}]}}"#);
+    assert_sent_as(
+        &with_starts,
+        &format!("03{hex}00 0102 01 03 040506 0701 08 09 010a 0001020304050607"),
+    );
     let addressed = r#"{"cluster_id": 1, "from": 2, "opens": 3, "to": 4, "content": "AskForExtension",
         "clock": {"boot": 5, "millis": 6, "age_millis": 7},
         "sample": {"position": {"term": 8, "index": 9}, "hash": null}}"#;

@@ -15,6 +15,7 @@ use super::fault::{Damage, DiskFault};
 use super::rollback::Rollback;
 use crate::agenda::Time;
 use crate::host::state::State;
+use crate::host::trail::TrailFile;
 use crate::plan::Plan;
 use crate::random::pick;
 
@@ -53,6 +54,7 @@ pub struct Disk {
     files: FaultDisk,
     /// The last snapshot of the state, which is what a crash leaves of it.
     pub snapshot: State,
+    pub trail: TrailFile,
     /// The latest encoded identity that is known to be durable in the log.
     identity: Bytes,
     /// Whether the runtime directory is as a process that completed its boot left it.
@@ -83,6 +85,7 @@ impl Disk {
         Self {
             files,
             snapshot: State::default(),
+            trail: TrailFile::default(),
             identity: Bytes::new(),
             has_runtime: false,
             pending: Vec::new(),
@@ -241,6 +244,7 @@ impl Disk {
     /// and takes the one that leaves the shortest log.
     pub fn lose_power(&mut self, worst_of: Option<usize>, rng: &mut Rng) {
         self.has_runtime = false;
+        self.trail = TrailFile::default();
         self.files.set_garbling(rng.bool());
         let Some(tries) = worst_of else { return self.files.power_loss() };
         let outcomes = (0..tries).map(|_| self.files.fork()).inspect(FaultDisk::power_loss);

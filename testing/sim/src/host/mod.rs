@@ -7,6 +7,7 @@ pub mod log;
 pub mod process;
 pub mod reads;
 pub mod state;
+pub mod trail;
 
 /// Several rounds of status exchange, as in the server.
 const LISTEN_TICKS: u64 = 12;

@@ -13,7 +13,7 @@ use tidemark_core::{
 use tidemark_kv::Cost;
 use tidemark_kv::OnMiss;
 use tidemark_log::{Index, Position, Step, SteppedLog, Term};
-use tidemark_replica::{Invitation, Pledge, RefusedCaller, SeededNode, Space, Stall};
+use tidemark_replica::{Invitation, Pledge, RefusedCaller, SeededNode, Space, Stall, TrailAction};
 
 use crate::agenda::{SECOND, TICK, Time, as_duration};
 use crate::checks::replicas::ReplicaSummary;
@@ -578,6 +578,13 @@ impl World {
             }
             Output::ReadLog { from, through, bytes_max } => {
                 self.schedule_with(machine, latency.read, Work::ReadLog(from, through, bytes_max));
+            }
+            Output::Trail(TrailAction::Keep { .. }) if !self.plan.keeps_trail => {}
+            Output::Trail(action) => {
+                if let Some((through, bytes)) = self.disks[machine].trail.perform(action) {
+                    let answer = Work::Input(Input::TrailRead(through, bytes));
+                    self.schedule_with(machine, latency.read, answer);
+                }
             }
             Output::Snapshot => process.applier.request_snapshot(),
             Output::SnapshotLimit(index) => process.applier.raise_snapshot_limit(index),

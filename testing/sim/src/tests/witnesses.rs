@@ -7,7 +7,7 @@ use tidemark_mutant::Mutant;
 use tidemark_replica::MessageKind;
 
 use super::doubt::{catches, catches_without_meetings};
-use super::scenario::{A_WHILE, CAUGHT, heals, is_append};
+use super::scenario::{A_WHILE, CAUGHT, Scenario, breaks, heals, is_append};
 use crate::agenda::{TICK, Time};
 use crate::checks::votes::VoteChecker;
 use crate::disks::DiskFault;
@@ -237,11 +237,43 @@ pub fn a_witness_that_was_away_at_the_snapshot_notices_a_short_fork() {
     catches(Mutant::KeepNoMeetings, Promise::Durability, &trimming(), |it| short_fork(it, A_WHILE));
 }
 
-/// A known issue. The witness is gone before either side has saved the meeting.
+/// The witness is gone before either side has saved the meeting.
+#[test]
+pub fn a_witness_that_came_back_for_a_moment_notices_a_short_fork() {
+    let plan = Plan { keeps_trail: true, ..trimming() };
+    let scenario: Scenario = |it| short_fork(it, 2 * TICK);
+    catches(Mutant::KeepNoTrail, Promise::Durability, &plan, scenario);
+    breaks(Promise::Durability, Mutant::SkipBeforeTrailArrives, &plan, scenario);
+}
+
+/// A known issue. A power cut can take the trail, and so can a shortage of space or a leader that has not kept it.
 #[test]
 #[should_panic(expected = "the witness has taken the others' entries")]
-fn a_witness_that_came_back_for_a_moment_notices_a_short_fork() {
+fn a_witness_notices_a_short_fork_without_the_leaders_trail() {
     heals(&trimming(), |it| short_fork(it, 2 * TICK));
+}
+
+/// The leader's disk goes back to before it had saved its last meeting with a member, which then stays away. No entry is lost.
+#[test]
+pub fn one_disk_that_has_forgotten_a_meeting_halts_no_member() {
+    catches(Mutant::HaltOnLeadersWordAlone, Promise::NoFalseAlarm, &trimming(), |world| {
+        let [leader, other, away] = world.come_to_rest::<3>()?;
+        world.run_for(A_WHILE)?;
+        world.write(leader, 3)?;
+        world.run_for(3 * TICK)?;
+        world.back_up(&[leader])?;
+        world.run_for(2 * A_WHILE)?;
+        world.isolate(&[away]);
+        world.roll_back_unspared(&[leader])?;
+        adopt(world, leader)?;
+        world.await_service(leader)?;
+        world.write(leader, 60)?;
+        let id = world.node(leader).identity().disk;
+        world.call(other, Operation::MoveLeader(id));
+        world.run_for(A_WHILE)?;
+        world.isolate_only(&[]);
+        world.await_service(away)
+    });
 }
 
 /// No append arrives, as when each is dropped for a fork that lies after the witness's last commit.

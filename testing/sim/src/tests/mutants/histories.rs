@@ -53,6 +53,8 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::TrustLongDrift => restores::a_restored_machine_loses_no_write_beside_a_member_that_was_away_for_hours,
         Mutant::NeverExtend => extensions::rebooted_voters_serve_although_the_disk_with_the_longest_log_hangs,
         Mutant::ExtendAnyLog => extensions::a_log_that_ends_in_a_replaced_entry_is_not_extended,
+        Mutant::KeepNoTrail | Mutant::SkipBeforeTrailArrives => witnesses::a_witness_that_came_back_for_a_moment_notices_a_short_fork,
+        Mutant::HaltOnLeadersWordAlone => witnesses::one_disk_that_has_forgotten_a_meeting_halts_no_member,
         _ => return None,
     })
 }
