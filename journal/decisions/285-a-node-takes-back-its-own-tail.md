@@ -22,14 +22,14 @@ The result is the log that the disk would have had without the damage. The term,
 | Voted, in strict mode | Only for logs that reach its ack mark, as the sound node could have |
 | Voted, in relaxed mode | That leader may report the entries as lost. So a relaxed node heals only in the term of its last entry |
 | Acknowledged entries | Only those of the prefix, which stays. Any append or truncation makes the staged file invalid. [After an append](../bugs/a-damaged-leader-kept-the-tails-out.md), the rest is proved and staged again |
-| Said that it is in doubt | Only `lacks_one_of_pair` relies on its staying short. So no node heals if it knows a membership of two voters |
+| Said that it is in doubt | Only `lacks_one_of_pair` relies on its staying short. So no node heals if it knows a membership of two voters, unless those have never had a third member |
 | Been witnessed | Each start already counts up to the ack mark, and nothing falls |
 | Dropped a pending membership | It does not heal, since it would never adopt that entry |
 | Met another history, halted or taken a new id | It does not heal |
 
 ## What it does not cover
 
-- Two voters, and a relaxed node that has entered a later term.
+- Two voters that have once had a third member, and a relaxed node that has entered a later term.
 - A node whose entry at its ack mark is bad, since no link proves that one. Another node with that entry intact heals instead.
 - A node that no longer knows its exact ack mark, as after a relaxed power cut beside the damage. Its doubt reaches to the end of the term, and only lowering that would help.
 - The simulator and the model do not run it, since it lies in the server and the log.

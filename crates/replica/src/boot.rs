@@ -9,6 +9,7 @@
 //! | Was last started at another peer address | new; the data stays | no |
 //! | Holds writes that a relaxed cluster has lost | new, after a wipe | no |
 //! | Has a log that is possibly lost | the same | yes |
+//! | Has a log that ends before its state, after a reboot | the same | yes |
 //! | Was in doubt when it stopped | the same | still |
 //! | Has a clean or torn log | the same | no |
 //!
@@ -25,6 +26,7 @@ use tidemark_mutant::mutant;
 use crate::address::is_same_address;
 use crate::safety::rollback;
 use crate::safety::vouching::{self, RUNTIME_LEASE, has_lease};
+use crate::saved::doubt::end_of;
 use crate::saved::lost_time::Vouch;
 use crate::{Config, DiskId, Doubt, Halt, Identity, Membership, Name, Rejoin};
 
@@ -166,6 +168,13 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
     recall_opening(&mut identity, found, &state);
     recall_commit(&mut identity, found);
     note_verdict(config.mode, found, &mut identity);
+    if rejoin.is_none() && is_behind_own_state(&identity, found, &state) {
+        tracing::warn!(
+            "in doubt: the log ends before entries that the state has applied, so it is an old copy. This \
+             node's vote is limited until it catches up"
+        );
+        identity.doubt.enter(Some(end_of(term.max(state.applied.term))));
+    }
     rollback::note_start(&mut identity, process, (term, vote.is_some()), found.terms.last().index);
     let has_lost_time = rejoin == Some(Rejoin::Unconfirmed);
     identity.clocks.note_start(found.boot_id, has_lost_time || rejoin == Some(Rejoin::NewId));
@@ -393,6 +402,22 @@ fn note_verdict(mode: Mode, found: &Found, identity: &mut Identity) {
     } else if let Some(former) = &mut identity.former {
         former.ack_mark = former.ack_mark.max(ack_mark);
     }
+}
+
+/// A snapshot of the state waits for the log. So a log that looks sound and ends before the state has gone back in time,
+/// unless that state was fetched, or has begun this cluster. It may have acknowledged any number of later entries.
+///
+/// A is the only voter, and its log has a volume of its own. That boots on a snapshot. If A went on from its state,
+/// it would sell again all that it had sold since the state's last snapshot.
+fn is_behind_own_state(identity: &Identity, found: &Found, state: &StateFound) -> bool {
+    mutant!(TrustLogBehindState => return false);
+    let last = found.terms.last().index;
+    let has_begun = identity.membership.lineage().is_some_and(|it| last >= it.first_index);
+    let looks_sound =
+        !matches!(found.verdict, Verdict::PossiblyLost { .. }) && !found.is_vouched_for;
+    let is_unexplained =
+        state.applied.index > last && Some(state.applied.index) != identity.installed;
+    identity.has_joined && has_begun && looks_sound && is_unexplained
 }
 
 /// A disk whose files show that it is a copy takes a new id.

@@ -213,15 +213,9 @@ async fn a_cluster_heals_bad_entries_whose_only_good_copies_were_cut_off() {
     cluster.assert_nothing_is_lost().await;
 }
 
-/// An open bug, which docs/known-issues.md describes.
 #[tokio::test]
-#[should_panic(expected = "they wait for an operator")]
 async fn two_voters_heal_a_different_bad_entry_in_each_last_segment() {
     let mut cluster = with_bad_last_segments(&[&[5], &[10]]).await;
-    cluster.nodes.iter_mut().for_each(Node::start);
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-    let gives_up = |it: &Status| it.waiting.as_ref().is_some_and(|it| it.contains("on no disk"));
-    let status = cluster.nodes[0].await_status("an outcome", |it| it.ready || gives_up(it)).await;
-    assert!(status.ready, "they wait for an operator");
+    cluster.start_all().await;
     cluster.assert_nothing_is_lost().await;
 }

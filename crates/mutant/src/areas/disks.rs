@@ -95,6 +95,8 @@ macro_rules! disks {
             IgnoreKnownCommit,
             /// It does not wait for the archive's answer.
             ElectBeforeArchiveAnswers,
+            /// A log that ends before the node's own state is taken for sound.
+            TrustLogBehindState,
             /// An empty disk comes back under the id of the one that it replaces.
             ReuseDiskId,
         } }

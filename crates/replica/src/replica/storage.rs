@@ -376,7 +376,12 @@ impl Replica {
             );
             self.handle_fetch_ended(true);
         }
-        !is_stale && !self.cx.has_withdrawn()
+        let installs = !is_stale && !self.cx.has_withdrawn();
+        if installs && index > self.cx.durability.durable() {
+            self.cx.identity.installed = Some(index);
+            self.cx.request_save(Urgency::Prompt);
+        }
+        installs
     }
 
     /// A checkpoint has been installed, with the last membership entry that it had applied.

@@ -165,6 +165,9 @@ pub struct Identity {
     /// The archive's last commit that the operator has given up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) waived_commit: Option<Index>,
+    /// The index of the last checkpoint that it has set out to install. Its state may be ahead of its log only there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) installed: Option<Index>,
     /// What former members remember of this disk, where the operator has vouched for it all the same.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) overruled: BTreeMap<Name, DurableProgress>,
@@ -265,6 +268,7 @@ impl Identity {
             starts: Vec::new(),
             witnessed_open: None,
             waived_commit: None,
+            installed: None,
             out_of_touch_since: None,
             clocks: Clocks::default(),
             last_opening: None,

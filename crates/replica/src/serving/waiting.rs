@@ -274,7 +274,8 @@ impl fmt::Display for Waiting {
                 f,
                 "no majority is left: a disk keeps its id only at its own peer address, and this one \
                  has left {own}. Its data is kept. To go back, start it there, stop it, and run \
-                 `tidemark recover --adopt`. To give a whole cluster new addresses, or to make a \
+                 `tidemark recover --adopt`, unless `member update` has moved it: only the other voters \
+                 can then admit it. To give a whole cluster new addresses, or to make a \
                  test cluster, use a seed: see \"Changing addresses\" in docs/operating.md"
             ),
             Self::UnknownHere(own) => write!(

@@ -70,10 +70,13 @@ fn may_have_voted_for_less(identity: &Identity, term: Term, tail: &Outline) -> b
 /// While three voters shrink to two, a candidate does without the vote of one that is in doubt beyond its log.
 ///
 /// C is elected in term 5 without A, for that reason. B boots on a snapshot from before its vote. If A had its
-/// tail again, A and B would elect a second leader of term 5.
+/// tail again, A and B would elect a second leader of term 5. Two voters that have never had a third member are safe.
 fn may_be_one_of_a_pair(identity: &Identity) -> bool {
     let is_pair = |membership: &Membership| membership.voters().count() == 2;
-    is_pair(&identity.membership) || identity.pending.iter().any(is_pair)
+    let Membership { members, vacancies, former_names, former_seats, .. } = &identity.membership;
+    let has_had_third =
+        members.len() + vacancies.len() + former_names.len() + former_seats.len() > 2;
+    (is_pair(&identity.membership) && has_had_third) || identity.pending.iter().any(is_pair)
 }
 
 /// Such a node notes where its log ended. Commits beyond that would tell a recovery that its side has gone on since.
@@ -130,13 +133,21 @@ mod tests {
     }
 
     #[test]
+    fn one_of_two_that_have_always_been_two_takes_its_tail_back() {
+        assert!(allows(Mode::Strict, 1, |it| it.membership = membership(Mode::Strict, 2, 1)));
+    }
+
+    #[test]
     fn each_rule_keeps_a_tail_out_by_itself() {
         let changes: [fn(&mut Identity); 8] = [
             |it| it.doubt.restore_ack_mark(None),
             |it| it.doubt.restore_ack_mark(Some(at(21))),
             |it| it.halt = Some(Halt::Replaced("n2".into())),
             |it| it.rejoin = Some(Rejoin::NewId),
-            |it| it.membership = membership(Mode::Strict, 2, 1),
+            |it| {
+                let former_names = vec!["n3".into()];
+                it.membership = Membership { former_names, ..membership(Mode::Strict, 2, 1) };
+            },
             |it| it.pending = vec![membership(Mode::Strict, 2, 15)],
             |it| it.pending.clear(),
             |it| {

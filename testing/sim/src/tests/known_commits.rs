@@ -1,14 +1,17 @@
-//! A machine's record and the archive know of commits that rolled-back disks have forgotten.
+//! A machine's record and the archive know of commits that rolled-back disks have forgotten. So may a node's own state.
 
+use tidemark_disk::Restore;
 use tidemark_log::Mode::{self, Relaxed, Strict};
 use tidemark_mutant::Mutant;
 use tidemark_replica::{CommitSource, Waiting};
 
 use super::doubt::catches;
 use super::moves::vouch;
-use super::scenario::{A_WHILE, Scenario, breaks, heals};
+use super::scenario::{A_WHILE, Scenario, breaks, ends_in, heals};
 use crate::agenda::{SECOND, TICK};
 use crate::checks::votes::VoteChecker;
+use crate::coverage::CoverageMark;
+use crate::disks::DiskFault;
 use crate::faults::{Fault, STANDSTILL, Stop};
 use crate::plan::Plan;
 use crate::violation::{Checked, Promise, require};
@@ -113,4 +116,29 @@ fn an_archive_that_does_not_answer_delays_an_election_by_two_seconds() {
     };
     heals(&plan, after_reboot);
     heals(&plan, after_standstill);
+}
+
+#[test]
+pub fn logs_that_end_before_their_states_elect_no_leader() {
+    let scenario: Scenario = |world| {
+        let all: Vec<usize> = (0..world.plan.initial_members).collect();
+        world.run_for(A_WHILE)?;
+        world.back_up(&all)?;
+        world.write(0, 3)?;
+        world.restart(&all, Stop::Clean, &[])?;
+        world.await_service(0)?;
+        world.switch_off(&all)?;
+        world.run_for(2 * TICK)?;
+        let old_log = DiskFault::OldCopy { log: Some(Restore::InPlace), state: false };
+        world.restart(&all, Stop::PowerLoss, &[old_log])?;
+        for &machine in &all {
+            world.disks[machine].end_rollback();
+        }
+        world.run_for(2 * A_WHILE)
+    };
+    for members in [1, 3] {
+        let plan = Plan::plain(Strict, members);
+        ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
+        breaks(Promise::Durability, Mutant::TrustLogBehindState, &plan, scenario);
+    }
 }

@@ -134,3 +134,17 @@ fn a_leader_that_removes_itself_knows_the_outcome_of_each_write_of_its_clients()
         Ok(())
     });
 }
+
+/// A known issue. The member has left the voters before its node has moved, so its sound disk no longer counts.
+#[test]
+#[should_panic(expected = "it never happens that it serves")]
+fn three_members_survive_the_loss_of_a_disk_while_one_of_them_moves() {
+    heals(&Plan::plain(Strict, 3), |world| {
+        let [leader, lost, moving] = world.come_to_rest::<3>()?;
+        repeat_move(world, seat_of(world, moving).expect("it is a member"), 3)?;
+        world.restart(&[lost], Stop::PowerLoss, &[crate::disks::DiskFault::Emptied])?;
+        world.boot(3)?;
+        world.run_for(A_WHILE)?;
+        world.await_service(leader)
+    });
+}
