@@ -271,7 +271,7 @@ pub fn adopt(found: &Found, mut identity: Identity) -> Result<(DiskId, Meta), Ad
     identity.doubt.note_reboot();
     identity.adopted_in_boot = Some(found.boot_id);
     // Opening the log repairs its tail, so the next start would not see the damage.
-    identity.doubt.enter(Doubt::ack_mark_for(found, mode));
+    identity.doubt.enter(Doubt::ack_mark_for(found, mode, ack_window(&identity)));
     recall_commit(&mut identity, found);
     Ok((identity.disk, Meta { term, vote, host: identity.encode() }))
 }
@@ -383,6 +383,10 @@ fn belongs_elsewhere(state: &StateFound, ours: &Membership) -> bool {
     ours.cluster.is_some() && theirs.is_some_and(|it| !ours.shares_history_with(&it))
 }
 
+fn ack_window(identity: &Identity) -> u64 {
+    identity.membership.cluster.map_or(0, |cluster| cluster.window)
+}
+
 /// Records what the log may have lost.
 fn note_verdict(mode: Mode, found: &Found, identity: &mut Identity) {
     match &found.verdict {
@@ -394,7 +398,7 @@ fn note_verdict(mode: Mode, found: &Found, identity: &mut Identity) {
             tracing::warn!("in doubt: {reason}. This node's vote is limited until it catches up");
         }
     }
-    let ack_mark = Doubt::ack_mark_for(found, mode);
+    let ack_mark = Doubt::ack_mark_for(found, mode, ack_window(identity));
     identity.doubt = identity.doubt.after_restart();
     // An id that has never been a member has acknowledged nothing, but the one before it may have.
     if identity.has_joined {

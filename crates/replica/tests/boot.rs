@@ -109,6 +109,7 @@ fn a_log_that_is_possibly_lost_saves_a_mark_that_covers_what_its_mode_promises()
         (Mode::Relaxed, lost(None, false), at(4, 20)),
         (Mode::Relaxed, lost(None, true), unknown),
         (Mode::Relaxed, lost(Some(exact), false), at(4, 20)),
+        (Mode::Relaxed, lost(Some(at(4, 29)), false), at(4, 29)),
         (Mode::Relaxed, lost(Some(exact), true), exact),
     ];
     for (mode, verdict, mark) in rows {

@@ -330,7 +330,7 @@ impl Preview {
         let found_now = found
             .as_ref()
             .zip(identity.mode())
-            .and_then(|(it, mode)| Doubt::ack_mark_for(it, mode));
+            .and_then(|(it, mode)| Doubt::ack_mark_for(it, mode, 0));
         doubt.max(found_now).max(Some(self.claimed)).filter(|furthest| *furthest > self.seed.last)
     }
 }

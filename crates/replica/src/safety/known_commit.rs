@@ -2,7 +2,7 @@
 //!
 //! A [quorum](crate::safety::quorum) allows for one disk that was rolled back, and a sole voter for none. But a machine
 //! records its node's commit outside the volume, and an archive has commits too. Every rightful leader has those entries.
-//! So a node that has rebooted or stood still neither stands nor votes with a log that ends before one of them.
+//! So a node that has rebooted, lost entries or stood still neither stands nor votes with a log that ends before one of them.
 //!
 //! A, B and C sell a slot, and the power fails. A stays off, and B and C boot on snapshots. With D and E they are
 //! a quorum, and would sell that slot again.
@@ -15,17 +15,19 @@ use tidemark_log::{Index, Mode};
 use tidemark_mutant::mutant;
 
 use crate::node::context::{Context, Urgency};
+use crate::saved::doubt::Doubt;
 use crate::saved::known_commit::{CommitSource, KnownCommit};
 
 /// How long an election waits for the archive.
 const LOOK_TIME_MAX: Duration = Duration::from_secs(2);
 
-/// What the machine must record now. Only a confirmed member replaces the record, or a restart would erase the evidence.
+/// What the machine must record now. Only a confirmed member that is not in doubt replaces the record, or a restart would erase the evidence.
 ///
 /// A relaxed cluster may lose a commit, but none that a majority has synced.
 pub(crate) fn to_record(cx: &Context) -> Option<KnownCommit> {
     let index = if cx.mode() == Mode::Strict { cx.durable_commit() } else { cx.tidemark() };
-    let is_sound = cx.me().is_some() && cx.identity.doubt.is_confirmed() && !cx.has_withdrawn();
+    let is_sound =
+        cx.me().is_some() && cx.identity.doubt == Doubt::default() && !cx.has_withdrawn();
     let cluster_id = cx.membership().cluster_id().filter(|_| is_sound && index > Index(0))?;
     Some(KnownCommit { cluster_id, index, source: CommitSource::Machine })
 }
@@ -46,7 +48,7 @@ pub(crate) fn note(cx: &mut Context, known: KnownCommit) {
     mutant!(IgnoreKnownCommit => return);
     let is_waived =
         known.source == CommitSource::Archive && Some(known.index) <= cx.identity.waived_commit;
-    let is_wanted = !cx.identity.doubt.is_confirmed() || is_looking(cx);
+    let is_wanted = cx.identity.doubt != Doubt::default() || is_looking(cx);
     if is_wanted && !is_waived && Some(known.cluster_id) == cx.membership().cluster_id() {
         cx.outside.commit = cx.outside.commit.into_iter().chain([known]).max_by_key(|it| it.index);
     }
@@ -66,7 +68,7 @@ pub(crate) fn lacked_by_all(cx: &Context) -> Option<KnownCommit> {
 
 /// The node counts in full under a leader again, so the evidence has served its purpose.
 pub(crate) fn forget(cx: &mut Context) {
-    if cx.identity.doubt.is_confirmed() && !is_looking(cx) {
+    if cx.identity.doubt == Doubt::default() && !is_looking(cx) {
         cx.outside.commit = None;
     }
 }

@@ -56,16 +56,17 @@ impl Doubt {
     /// acknowledged entry 12, and finds a mark of 10, would vote for a log that ends at 10.
     ///
     /// An exact mark also covers what a relaxed log had only written. If that counted as synced, an outage of
-    /// the storage that a power cut would explain would leave the cluster with no way on but a recovery.
-    pub fn ack_mark_for(found: &Found, mode: Mode) -> Option<Position> {
+    /// the storage would leave the cluster with no way on but a recovery. So it counts only if it lies beyond the
+    /// ack `window`, since a reported loss would not cover that.
+    pub fn ack_mark_for(found: &Found, mode: Mode, window: u64) -> Option<Position> {
         let Verdict::PossiblyLost { exact_mark, synced_mark, ended_below_synced_mark, .. } =
             found.verdict
         else {
             return None;
         };
         mutant!(TrustStaleMark => return Some(synced_mark));
-        let power_loss_explains_it = mode == Mode::Relaxed && !ended_below_synced_mark;
-        if power_loss_explains_it {
+        let is_in_window = exact_mark.is_none_or(|it| it.index <= synced_mark.index + window);
+        if mode == Mode::Relaxed && !ended_below_synced_mark && is_in_window {
             return Some(synced_mark);
         }
         Some(exact_mark.unwrap_or(end_of(found.meta.term)))

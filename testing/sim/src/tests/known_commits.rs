@@ -139,6 +139,6 @@ pub fn logs_that_end_before_their_states_elect_no_leader() {
     for members in [1, 3] {
         let plan = Plan::plain(Strict, members);
         ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
-        breaks(Promise::Durability, Mutant::TrustLogBehindState, &plan, scenario);
+        breaks(Promise::OneLeader, Mutant::TrustLogBehindState, &plan, scenario);
     }
 }
