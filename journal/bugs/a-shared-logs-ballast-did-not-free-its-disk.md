@@ -12,3 +12,11 @@ Waiting for room inside the append would not do: it holds up openraft's core, wh
 **Tests** `full_disk_is_freed_although_quiet_groups_fill_the_oldest_segments`, `full_disk_is_opened_although_the_headers_exceed_a_segment` and `member_with_a_full_shared_log_applies_what_it_has_and_follows_once_there_is_room`. The cases are `shared-log-carries-into-its-ballast`, `shared-log-carries-until-no-trim-fits`, `shared-log-headers-outgrow-the-ballast` and `shared-openraft-cannot-trim-a-full-disk`.
 
 **Cost** One more segment of ballast, and six times the meta records if those are large.
+
+## The larger ballast made a small volume useless
+
+**Found by** a third tester. A new log on 200 MiB refused its first entry, and so did an upgraded one with 99 MiB free. Appends were refused whenever the ballast was missing, and the log's own spare segments took its room.
+
+**Fix** They are refused only after an open has spent a ballast. A log takes one only on a volume of four times its size, and otherwise works as the last release did.
+
+**Tests** `disk_that_cannot_spare_the_ballast_takes_entries_without_one`, and the cases `shared-log-takes-no-entry-*`.

@@ -7,7 +7,8 @@
 //! | `stream.ballast`, `votes.ballast` | A segment of that log | Makes it the next segment, so that no other program can take the space |
 //! | `spare.ballast` | A segment, and several copies of all summaries | Deletes it, so that large headers fit, and a whole segment can be carried |
 //!
-//! The groups may then append no entries until the ballast is back, since those would use up the room for the trim.
+//! The groups may then append no entries until the ballast is back, since those would use up the room for the trim. The empty
+//! file `spent.ballast` tells later opens so. A disk that cannot spare the ballast gets none, and all its room is for entries.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -22,10 +23,23 @@ const MARGIN_BYTES_MAX: u64 = 8 << 20;
 /// An open writes all headers to the vote log. Opening the groups writes them to both logs, and each may then write them all anew.
 const COPIES_AT_AN_OPEN: u64 = 5;
 
+/// A disk gets a ballast only if it has so many times that for the log.
+const DISK_FACTOR: u64 = 4;
+
+/// What has become of the ballast.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Supply {
+    #[default]
+    Absent,
+    Held,
+    /// An open has given it up.
+    Spent,
+}
+
 /// What is known of the room on the disk.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Room {
-    pub has_ballast: bool,
+    pub ballast: Supply,
     pub host_is_short: bool,
     /// The size of all summaries up to which the ballast need not grow.
     pub summary_bytes: u64,
@@ -34,7 +48,12 @@ pub(crate) struct Room {
 impl Room {
     /// Whether the stream must delete the segments that a trim has freed, and not keep them for reuse.
     pub fn is_short(&self) -> bool {
-        self.host_is_short || !self.has_ballast
+        self.host_is_short || self.is_full()
+    }
+
+    /// Whether what is left must be kept for a trim.
+    pub fn is_full(&self) -> bool {
+        self.ballast == Supply::Spent
     }
 }
 
@@ -59,11 +78,22 @@ impl<'a> Ballast<'a> {
     /// Whether the disk is too full for an open. If so, this frees the spare file.
     pub fn begin_open(&self) -> bool {
         let (spare, len_min) = &self.files[2];
-        let is_full = !self.leaves_room(self.len_of(spare).saturating_sub(*len_min));
+        let has_any = self.files.iter().any(|(path, _)| self.len_of(path) > 0);
+        let is_full = has_any && !self.leaves_room(self.len_of(spare).saturating_sub(*len_min));
         if is_full {
             _ = self.disk.remove_file(spare);
+            _ = self.disk.open(&self.spent(), OpenMode::Create);
         }
         is_full
+    }
+
+    /// Whether an open has given it up, and it has not come back since.
+    pub fn is_spent(&self) -> bool {
+        self.disk.stat(&self.spent()).is_ok()
+    }
+
+    fn spent(&self) -> PathBuf {
+        self.dir.join("spent.ballast")
     }
 
     pub fn give_to_stream(&self, log: &mut Found) {
@@ -80,13 +110,30 @@ impl<'a> Ballast<'a> {
         }
     }
 
-    /// Makes all of it whole, unless the disk would then be full. Returns `false` in that case.
+    /// Makes all of it whole, if there is room beside the `log_bytes` that the log takes. Returns what has become of it.
     ///
     /// Any other failure, such as a file system that cannot reserve space, only leaves the log without a ballast.
-    pub fn refill(&self) -> bool {
+    pub fn refill(&self, supply: Supply, log_bytes: u64) -> Supply {
+        let whole: u64 = self.files.iter().map(|(_, len)| len).sum();
         let missing = self.files.iter().map(|(path, len)| len.saturating_sub(self.len_of(path)));
-        self.leaves_room(missing.sum())
-            && !self.files.iter().any(|(path, len)| is_full(&self.extend(path, *len)))
+        let missing: u64 = missing.sum();
+        let has_room = match supply {
+            Supply::Spent => self.leaves_room(missing),
+            _ if missing == 0 => true,
+            _ => {
+                let to_spare = (DISK_FACTOR * whole).saturating_sub(log_bytes + whole - missing);
+                let file = self.disk.open(&self.files[2].0, OpenMode::Create);
+                let free_bytes = file.ok().and_then(|it| it.free_bytes());
+                free_bytes.is_none_or(|free| free >= to_spare) && self.leaves_room(2 * missing)
+            }
+        };
+        if !has_room || self.files.iter().any(|(path, len)| is_full(&self.extend(path, *len))) {
+            return supply;
+        }
+        if supply == Supply::Spent {
+            _ = self.disk.remove_file(&self.spent());
+        }
+        Supply::Held
     }
 
     /// Has the spare file grow for summaries of this size and a quarter more, if the disk has room for twice that. Returns

@@ -455,7 +455,7 @@ impl GroupHandle {
 
     /// Whether the log was opened on a full disk, and refuses appends with [`Error::Full`] until truncations have made room.
     pub fn is_full(&self) -> bool {
-        !self.shared.state.lock().room.has_ballast
+        self.shared.state.lock().room.is_full()
     }
 
     /// Says how far the host knows the group to be committed. That goes to the disk with the group's next operation.

@@ -18,7 +18,7 @@ use tidemark_log::{
 };
 
 use crate::Config;
-use crate::ballast::Ballast;
+use crate::ballast::{Ballast, Supply};
 use crate::change::States;
 use crate::codec::{Fields, Put};
 use crate::config::{STREAM_DIR, VOTES_DIR};
@@ -243,6 +243,10 @@ impl Found {
         }
 
         let mut state = State::new(&config, states, stream, Votes::new(votes_log.handle()));
+        if is_full || ballast.is_spent() {
+            state.room.ballast = Supply::Spent;
+            stream_log.set_short_of_space(true);
+        }
         state.votes.copy_all(&state.groups)?;
         if findings.pending_loss.take().is_some() {
             state.continue_round(&config, u64::MAX)?;

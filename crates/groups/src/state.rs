@@ -135,7 +135,7 @@ impl Shared {
         for (id, change) in &batch.changes {
             let user = || state.users.get(id);
             match change {
-                Change::Append { .. } if !state.room.has_ballast => {
+                Change::Append { .. } if state.room.is_full() => {
                     return Err(Error::Full { path: self.config.log.dir.clone() });
                 }
                 Change::Append { .. } if is_full && !user().is_some_and(|user| user.has_room) => {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidemark_log::{Index, Result};
 
 use crate::GroupId;
-use crate::ballast::Ballast;
+use crate::ballast::{Ballast, Supply};
 use crate::carry::{self, Cargo, older_than};
 use crate::group::GroupState;
 use crate::places::Seq;
@@ -46,7 +46,7 @@ impl Shared {
             // A log that has failed says so to the host by itself.
             let is_postponed = self.tidy(unreadable).is_err_and(|error| error.is_shortage());
             state = self.state.lock();
-            state.needs_upkeep |= is_postponed || !state.room.has_ballast;
+            state.needs_upkeep |= is_postponed || state.room.is_full();
         }
     }
 
@@ -68,7 +68,7 @@ impl Shared {
                 break;
             }
             let bytes_max =
-                if state.room.has_ballast { u64::MAX } else { self.config.log.segment_size / 8 };
+                if state.room.is_full() { self.config.log.segment_size / 8 } else { u64::MAX };
             let cargo = carry::choose(&state, (horizon, middle), bytes_max, &mut unreadable);
             let is_replay_old = state.rounds.earlier_start <= horizon;
             drop(state);
@@ -94,24 +94,23 @@ impl Shared {
         let (mut room, summary_bytes) = (state.room, state.summary_bytes());
         drop(state);
         let ballast = Ballast::of(&*self.disk, &self.config);
-        if !room.has_ballast {
-            room.has_ballast = ballast.refill();
-            room.summary_bytes = 0;
+        if room.ballast != Supply::Held {
+            room.ballast = ballast.refill(room.ballast, self.stream.stats().disk_bytes);
         }
-        if room.has_ballast && summary_bytes > room.summary_bytes {
+        if room.ballast == Supply::Held && summary_bytes > room.summary_bytes {
             room.summary_bytes = ballast.grow_for(summary_bytes);
         }
         let own = &mut self.state.lock().room;
         own.summary_bytes = room.summary_bytes;
-        if !std::mem::replace(&mut own.has_ballast, room.has_ballast) {
+        if std::mem::replace(&mut own.ballast, room.ballast) != room.ballast {
             self.stream.set_short_of_space(own.is_short());
         }
     }
 
-    /// Without its ballast, the log writes of its own accord only what leaves room for another open and a trim.
+    /// Once its ballast is spent, the log writes of its own accord only what leaves room for another open and a trim.
     fn has_room_for(&self, cargo: &[Cargo]) -> bool {
         let state = self.state.lock();
-        if state.room.has_ballast {
+        if !state.room.is_full() {
             return true;
         }
         let summary_bytes = state.summary_bytes();
@@ -172,10 +171,10 @@ impl Shared {
     /// How large the stream may be. At twice the live entries, carrying about doubles what is written. A full disk has no slack.
     fn budget(&self, state: &State, live_bytes: u64) -> u64 {
         let least = 2 * self.config.log.segment_size + 3 * state.rounds.spacing(&self.config);
-        if state.room.has_ballast {
-            2 * live_bytes + self.config.slack_bytes.max(least)
-        } else {
+        if state.room.is_full() {
             live_bytes + live_bytes / 2 + least
+        } else {
+            2 * live_bytes + self.config.slack_bytes.max(least)
         }
     }
 

@@ -6,6 +6,9 @@
 //! belong to the restore. It deletes no other file, and nothing that was set aside. The file names
 //! the backup or the base, so running the restore again with the same backup keeps the files
 //! that were already copied.
+//!
+//! A volume may be mounted on `log` or `state` between two runs. So each of them gets a mark of its own, and one
+//! without that mark must be empty.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -30,6 +33,9 @@ use tidemark_store::{Backup, Store, StoreConfig, StoreError, verify_state};
 
 use super::remains::unknown_membership;
 use super::stopped::open_as_seed;
+
+/// Marks the log's or the state's directory as the restore's. Both ignore a name with a dot.
+const OWN_MARK: &str = ".restoring";
 
 /// Restores `backup`, or carries on with a restore that was interrupted. `on_bytes` is told of each
 /// piece that is copied or was there already. Returns what the new cluster will refuse.
@@ -132,7 +138,7 @@ fn make_seed(
         marker.start_over(config, origin)?;
     }
     // Only the state is worth keeping: the log holds nothing but the node's identity.
-    marker.delete_from(&config.log_dir(), |name| !name.starts_with("aside"))?;
+    marker.delete_from(&config.log_dir(), |name| !name.starts_with("aside") && name != OWN_MARK)?;
 
     let store = build(config, &marker)?;
     let membership = store.membership()?.and_then(|it| Membership::decode(&it.payload).ok());
@@ -149,7 +155,7 @@ fn make_seed(
     let found = LogFiles(config.for_log()).examine()?;
     open_as_seed(found, config.for_replica(0).name, seed)?.close()?;
     forget_standby(&config.data_dir)?;
-    marker.remove()?;
+    marker.remove(config)?;
     config.dirs().check_in_place().map(|()| quarantine)
 }
 
@@ -193,17 +199,22 @@ fn is_replaced(name: &str) -> bool {
     Store::is_own_name(name) || [ARCHIVE_WORK, SNAPSHOT_WORK].contains(&name)
 }
 
-/// Whether a directory holds no data. A node may have been started on it, or have rejoined.
-fn counts_as_empty(config: &Config) -> Result<bool, NodeError> {
-    if config.log_dir().try_exists()? {
+/// The directory of the log or of the state, if that holds data and is not the restore's own. A node may have been started on
+/// an empty one, or have rejoined.
+fn directory_with_data(config: &Config, is_resumed: bool) -> Result<Option<PathBuf>, NodeError> {
+    let (log, state) = (config.log_dir(), config.state_dir());
+    let is_own = |dir: &Path| is_resumed && dir.join(OWN_MARK).exists();
+    if !is_own(&log) && log.try_exists()? {
         let identity = identity_in(&LogFiles(config.for_log()).examine()?)?;
         if identity.is_some_and(|it| it.mode().is_some() || it.seed.is_some()) {
-            return Ok(false);
+            return Ok(Some(log));
         }
     }
-    let state = config.state_dir();
-    let is_empty = verify_state(&state, |_| {}).is_ok_and(|it| it.position.index.0 == 0);
-    Ok(is_empty && !Store::keeps_damaged_state(&state))
+    let is_empty = || {
+        verify_state(&state, |_| {}).is_ok_and(|it| it.position.index.0 == 0)
+            && !Store::keeps_damaged_state(&state)
+    };
+    Ok((!is_own(&state) && !is_empty()).then_some(state))
 }
 
 /// The file that marks a restore as unfinished.
@@ -218,7 +229,16 @@ impl Marker {
     fn place(config: &Config, created: usize) -> Result<Self, NodeError> {
         let data_dir = std::path::absolute(&config.data_dir)?;
         let path = data_dir.join(MARKER);
-        if !path.exists() && !counts_as_empty(config)? {
+        let is_resumed = path.exists();
+        if let Some(dir) = directory_with_data(config, is_resumed)? {
+            if is_resumed {
+                return Err(NodeError::Refused(format!(
+                    "{} holds data that the unfinished restore has not put there, so nothing has been changed. If the \
+                     node's own volumes have been mounted since, delete only {} and start the node",
+                    dir.display(),
+                    path.display()
+                )));
+            }
             return Err(NodeError::Refused(format!(
                 "{} is not empty. If an earlier restore into it has finished, start the node. \
                  Otherwise restore into a new directory, or run `tidemark recover --rejoin` on this one",
@@ -233,6 +253,11 @@ impl Marker {
                 .ancestors()
                 .take(created + 1)
                 .try_for_each(sync_directory)?;
+            for dir in [config.log_dir(), config.state_dir()] {
+                fs::create_dir_all(&dir)?;
+                File::create(dir.join(OWN_MARK))?.sync_all()?;
+                sync_directory(&dir)?;
+            }
             Ok(file)
         };
         let file = place().map_err(|error| failed(&data_dir, &error))?;
@@ -273,11 +298,16 @@ impl Marker {
     }
 
     /// The commit point of the restore.
-    fn remove(self) -> Result<(), NodeError> {
+    fn remove(self, config: &Config) -> Result<(), NodeError> {
         self.step(|| {
             sync_directory(&self.data_dir)?;
             fs::remove_file(self.data_dir.join(MARKER))?;
-            sync_directory(&self.data_dir)
+            sync_directory(&self.data_dir)?;
+            for dir in [config.log_dir(), config.state_dir()] {
+                fs::remove_file(dir.join(OWN_MARK))?;
+                sync_directory(&dir)?;
+            }
+            Ok(())
         })
     }
 

@@ -101,6 +101,7 @@ mod runtime_thread;
 pub mod seed;
 mod sizing;
 mod standby;
+mod state_volume;
 mod storage;
 mod trail;
 mod volume;

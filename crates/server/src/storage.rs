@@ -59,7 +59,12 @@ impl Storage {
             let barrier = barrier.clone();
             Arc::new(move |index| barrier.wait_until_durable(index))
         };
+        let missing_volume = crate::state_volume::warning_if_missing(&config.dirs());
         let Opened { log, store, core, corruptions } = open(&guard)?;
+        if let Some(warning) = missing_volume {
+            tracing::warn!("{warning}");
+            store.keep_log_whole(warning);
+        }
 
         let reports = inbox.mailbox(Event::State);
         let applier = Applier::start(

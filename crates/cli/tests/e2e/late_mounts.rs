@@ -45,6 +45,22 @@ async fn a_node_that_began_on_its_empty_mount_point_goes_on_with_its_volume() {
 }
 
 #[tokio::test]
+async fn a_restore_that_is_run_again_refuses_the_volumes_that_have_been_mounted_since() {
+    let mut cluster = Cluster::start(1, "").await;
+    let backup = cluster.dir.path().join("backup");
+    crate::backup::back_up(&cluster, &backup).await.unwrap();
+    cluster.write(20, 100).await;
+    let node = &mut cluster.nodes[0];
+    node.stop().await;
+    // The first run has left this in the data directory, and all else under the mount points.
+    fs::write(node.data_dir.join("RESTORING"), "").unwrap();
+    let before = contents(&node.data_dir);
+    let refusal = node.restore(&backup).await.unwrap_err();
+    assert!(refusal.contains("has not put there"), "{refusal}");
+    assert!(contents(&node.data_dir) == before);
+}
+
+#[tokio::test]
 async fn a_command_changes_nothing_on_a_volume_that_comes_after_its_first_look() {
     let mut cluster = Cluster::start(2, "--segment-size 2MiB").await;
     cluster.write(20, 100).await;

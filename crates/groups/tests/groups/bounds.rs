@@ -159,3 +159,14 @@ fn full_disk_is_freed_although_quiet_groups_fill_the_oldest_segments() {
 fn full_disk_is_opened_although_the_headers_exceed_a_segment() {
     trim_on_a_full_disk(60 * KIB, 1);
 }
+
+#[test]
+fn disk_that_cannot_spare_the_ballast_takes_entries_without_one() {
+    let disk = machine(1);
+    disk.set_capacity(Some(8 << 20));
+    for _ in 0..2 {
+        let log = open_with(&disk, config(1024 * KIB)).unwrap();
+        let group = group(&log, 1);
+        group.durable(append(&group, 1, 10)).wait().unwrap();
+    }
+}

@@ -89,6 +89,11 @@ impl Inspection {
         })
     }
 
+    /// How far the log had reached before a repair cut off its damaged end, unless it has gone on since.
+    pub fn reached_before_repair(&self) -> Option<Position> {
+        self.lost_end.map(|end| end.mark)
+    }
+
     /// Every entry in order. A damaged range yields one error, and then the entries behind it.
     pub fn entries(&self) -> impl Iterator<Item = Result<Entry>> + use<> {
         let (reader, last) = (self.reader.bulk(), self.terms.last().index);

@@ -215,6 +215,10 @@ impl Recovery {
             remains.find_ended_leases(reader.as_ref(), contested)?;
         }
         let synced_mark = log.as_ref().map(|log| log.synced_mark).unwrap_or_default();
+        // A member keeps that in its doubt.
+        let of_standby = log.as_ref().filter(|_| cluster.has_standbys_log);
+        let synced_mark = synced_mark
+            .max(of_standby.and_then(Inspection::reached_before_repair).unwrap_or_default());
         let claimed = match &identity.seed {
             Some(earlier) if identity.mode().is_none() => earlier.last,
             _ => terms.last().max(remains.claimed).max(synced_mark),
@@ -428,6 +432,25 @@ mod tests {
         log.close().unwrap();
         assert_eq!(emptied_in(&files.0.dir).unwrap().len(), 2);
         assert_eq!(offer_in(dir.path()), Some(30));
+    }
+
+    #[test]
+    fn a_standby_that_has_started_since_it_lost_its_end_still_needs_consent() {
+        let dir = tempfile::tempdir().unwrap();
+        let (data_dir, runtime_dir) = (dir.path().join("data"), dir.path().join("run"));
+        let mut files = LogFiles(tidemark_log::Config::new(data_dir.join("log"), &runtime_dir));
+        files.0.segment_size = 1 << 20;
+        let mut start = || files.examine().unwrap().open(Meta::default()).unwrap();
+        let log = start();
+        log.append(history(20, 20)).unwrap();
+        log.close().unwrap();
+        StandbyRecord::default().save(&data_dir).unwrap();
+        let tail = Log::inspect(Arc::new(RealDisk), &data_dir.join("log")).unwrap().tail.unwrap();
+        let file = std::fs::File::options().write(true).open(tail.path).unwrap();
+        file.set_len(tail.end_offset - 10_000).unwrap();
+        start().close().unwrap();
+        let preview = Recovery::open(&data_dir, &runtime_dir).unwrap().preview(|_| {}).unwrap();
+        assert_eq!(preview.reached().map(|it| it.index), Some(Index(20)));
     }
 
     #[test]

@@ -28,7 +28,8 @@ pub fn refuse_if_unfinished(data_dir: &Path) -> Result<(), NodeError> {
     if data_dir.join(MARKER).try_exists()? {
         return Err(NodeError::Refused(format!(
             "a restore into {} has not finished: run `tidemark restore` again, or empty the \
-             directory",
+             directory. But if the node's own volumes have since been mounted on its `log` and `state`, delete only the \
+             file {MARKER}",
             data_dir.display()
         )));
     }

@@ -63,6 +63,8 @@ pub struct Store {
     /// The [source](Self::source) of the database that was here at the open, unless that was empty.
     found_at_open: Option<u64>,
     is_own_membership: std::sync::OnceLock<reconcile::MembershipTest>,
+    /// Why a log that has every entry [is not trimmed](Self::keep_log_whole).
+    keeps_log_whole: std::sync::OnceLock<String>,
     /// The file in `damaged/` that kept that database from opening, if the disk would not read it.
     unread_at_open: Option<PathBuf>,
     /// What can be read of that database, once a mend has looked at it.

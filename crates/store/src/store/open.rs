@@ -78,6 +78,7 @@ impl Store {
                 database.warm();
                 Ok(())
             }),
+            keeps_log_whole: std::sync::OnceLock::new(),
             rechecker: DatabaseJob::on_demand("state-recheck", super::trim::recheck),
             stats: Mutex::new(StoreStats { snapshot: view.applied(), ..StoreStats::default() }),
             found_at_open: (view.applied().index.0 > 0).then_some(live.source),

@@ -26,9 +26,18 @@ impl Store {
             return op;
         };
         let Some(log) = self.factory.context.log.get() else { return op };
+        let is_kept_whole = self.keeps_log_whole.get().is_some() && !self.is_short_of_space();
+        if is_kept_whole && log.terms().base().index == Index(0) {
+            return Op::TruncatePrefix { through: Index(0), retain_bytes: 0 };
+        }
         let wanted = log.base_after_truncation(through, retain_bytes);
         let limit = self.droppable_through(log.terms().base().index, wanted);
         if limit < wanted { Op::TruncatePrefix { through: limit, retain_bytes: 0 } } else { op }
+    }
+
+    /// From now on, a log that has every entry is trimmed only if the disk is short of space. `warning` tells the operator why.
+    pub fn keep_log_whole(&self, warning: String) {
+        self.keeps_log_whole.get_or_init(|| warning);
     }
 
     /// How far up to `wanted` the state is known to need no entry of a log that begins after `base`. It starts to
@@ -68,8 +77,12 @@ impl Store {
         damaged.map_or(0, |(_, bytes)| FreeSpace::needed_for(bytes))
     }
 
-    /// What an operator should know, if old entries take the room of a disk that is short of it.
+    /// What an operator should know, if old entries take the room of a disk that is short of it, or the log is kept whole.
     pub fn held_log_warning(&self) -> Option<String> {
+        self.damage_holds_log().or_else(|| self.keeps_log_whole.get().cloned())
+    }
+
+    fn damage_holds_log(&self) -> Option<String> {
         let log = self.factory.context.log.get().filter(|_| self.is_short_of_space())?;
         let (database, base) = (self.database(), log.terms().base().index);
         let damaged = database.blobs.first_damaged_between(base, self.snapshot_position().index);

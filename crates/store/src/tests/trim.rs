@@ -89,6 +89,21 @@ pub(crate) fn a_trim_ends_before_the_first_damaged_file_whether_or_not_the_disk_
 }
 
 #[test]
+fn a_log_that_is_to_be_kept_whole_is_trimmed_only_on_a_disk_that_is_short() {
+    let stopped = Stopped::new(false);
+    let store = stopped.open();
+    assert_eq!(stopped.limit(&store), stopped.last.index);
+    store.keep_log_whole("its volume is missing".into());
+    for is_short in [false, true] {
+        store.set_free_space(0, is_short);
+        let trim = Op::TruncatePrefix { through: stopped.last.index, retain_bytes: 0 };
+        let Op::TruncatePrefix { through, .. } = store.limit_trim(trim) else { panic!() };
+        assert_eq!(through == stopped.last.index, is_short);
+        assert!(store.held_log_warning().is_some());
+    }
+}
+
+#[test]
 fn values_that_are_the_logs_own_segments_are_not_read_but_their_slots_are() {
     for extension in ["values", "slots"] {
         let stopped = Stopped::new(true);
