@@ -665,3 +665,20 @@ async fn a_long_queue_that_keeps_changing_can_be_joined() {
         () = joined => {}
     }
 }
+
+#[tokio::test]
+async fn a_waiter_over_json_leaves_when_it_hangs_up_whatever_it_has_sent_behind_its_request() {
+    let cluster = Cluster::start(1, "").await;
+    let client = cluster.nodes[0].connect().await;
+    lock(&client, grant(&client).await).await.unwrap().unwrap();
+    for behind in ["\r\n", "GET /version HTTP/1.1\r\n\r\n"] {
+        let body = json!({"name": base64("berth"), "lease": grant(&client).await}).to_string();
+        let head = format!("POST /v3/lock/lock HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.len());
+        let mut socket = TcpStream::connect(&cluster.nodes[0].client).await.unwrap();
+        socket.write_all([&head, &body, behind].concat().as_bytes()).await.unwrap();
+        await_versions(&client, 2).await;
+        socket.write_all(behind.as_bytes()).await.unwrap();
+        drop(socket);
+        await_versions(&client, 1).await;
+    }
+}

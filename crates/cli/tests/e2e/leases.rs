@@ -295,3 +295,17 @@ assert 'permission denied' in answers.exception().details()"
     );
     run(&mut command("/usr/bin/python3", ""), &script).await.unwrap();
 }
+
+/// The node cannot know how many keys go, so it logs the call whatever the lease has.
+#[tokio::test]
+async fn a_revocation_whose_deadline_passes_after_it_has_begun_is_audited() {
+    let cluster = Cluster::start(3, "--election-timeout 6s").await;
+    let leader = cluster.leader().await;
+    let node = &cluster.nodes[leader];
+    let id = hold(&mut node.connect().await, 600, "held/", 1).await;
+    (1..3).for_each(|offset| cluster.nodes[(leader + offset) % 3].freeze());
+    let client = tidemark_etcd::Client::new(&node.client).with_metadata(&[("grpc-timeout", "1S")]);
+    let revoke = tidemark_etcd::pb::LeaseRevokeRequest { id };
+    client.call::<()>(tidemark_etcd::method::LEASE_REVOKE, &revoke).await.unwrap_err();
+    node.await_message(&format!("LeaseRevoke {id:x} outcome=unknown")).await;
+}

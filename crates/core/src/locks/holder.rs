@@ -10,12 +10,16 @@ use super::requests::{delete, get, if_then, is_written_at, put, reads, revision,
 use super::{Session, overtaken};
 use crate::{Failure, LockError};
 
+/// A release gives up after so many other writes of its key have come between its read and its delete. Each of those could be
+/// its own client's next call, so it may pass none.
+const RELEASE_ATTEMPTS_MAX: usize = 16;
+
 /// Deletes a contender's key, if it exists.
 pub async fn unlock(
     session: &mut impl Session,
     key: Bytes,
 ) -> Result<Option<ResponseHeader>, Failure> {
-    let reply = match change(session, &key, None, delete(key.clone())).await {
+    let reply = match change(session, &key, None, delete(key.clone()), RELEASE_ATTEMPTS_MAX).await {
         // As in etcd, the right to write is enough. Who may not read the key cannot lock it, and so has no next hold.
         Err(Failure::Refused(Refusal::PermissionDenied)) => {
             session.txn(TxnRequest { success: vec![delete(key)], ..Default::default() }).await?
@@ -30,7 +34,8 @@ pub async fn resign(
     session: &mut impl Session,
     place: &LeaderKey,
 ) -> Result<Option<ResponseHeader>, Failure> {
-    Ok(change(session, &place.key, Some(place.rev), delete(place.key.clone())).await?.header)
+    let write = delete(place.key.clone());
+    Ok(change(session, &place.key, Some(place.rev), write, RELEASE_ATTEMPTS_MAX).await?.header)
 }
 
 /// Replaces a candidate's value, and fails unless its key has existed ever since it joined.
@@ -39,7 +44,7 @@ pub async fn proclaim(
     place: &LeaderKey,
     value: Bytes,
 ) -> Result<Option<ResponseHeader>, Failure> {
-    let reply = change(session, &place.key, Some(place.rev), put(place, value)).await?;
+    let reply = change(session, &place.key, Some(place.rev), put(place, value), usize::MAX).await?;
     if reply.succeeded { Ok(reply.header) } else { Err(LockError::NotLeader.into()) }
 }
 
@@ -53,8 +58,9 @@ async fn change(
     key: &Bytes,
     mut created_at: Option<i64>,
     write: RequestOp,
+    attempts_max: usize,
 ) -> Result<TxnResponse, Failure> {
-    loop {
+    for _ in 0..attempts_max {
         let seen = session.txn(reads(vec![get(key)])).await?;
         let own = row(&seen, 0)
             .filter(|own| own.create_revision == *created_at.get_or_insert(own.create_revision));
@@ -73,4 +79,7 @@ async fn change(
             return Ok(reply);
         }
     }
+    let why =
+        "other calls keep writing this key: stop them first, delete the key, or revoke its lease";
+    Err(Failure::Unavailable(why.to_owned()))
 }

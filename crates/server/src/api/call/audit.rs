@@ -133,6 +133,15 @@ pub(in crate::api) fn witness(
     }))
 }
 
+/// Logs a write that may change many keys and cannot say how many, unless it has certainly not happened.
+pub(in crate::api) fn note_uncounted(
+    who: &Requester,
+    what: impl Display,
+    outcome: Result<&str, &Failure>,
+) {
+    note_in(&WRITES, who, what, outcome);
+}
+
 /// Logs a write if it has changed many keys.
 pub(in crate::api) fn note_keys(who: &Requester, what: impl Display, keys: i64) {
     if keys >= MANY_KEYS {

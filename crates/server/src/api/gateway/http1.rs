@@ -1,9 +1,11 @@
 //! Serves a connection that speaks HTTP/1.1.
 
 use std::future::poll_fn;
-use std::io::{self, Cursor};
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
@@ -16,16 +18,17 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tidemark_core::Failure;
 use tidemark_etcd::method;
-use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
 
 use super::bridge::Bridge;
 use super::exchange::Exchange;
+use super::read_ahead::ReadAhead;
 use super::response::{Part, Parts, json_head};
 use super::routes;
 use crate::api::call::Outgoing;
 use crate::api::dispatch::interruptions::Interruptions;
 use crate::api::dispatch::{Dispatcher, HEADER_BYTES_MAX};
+use crate::api::services::locks;
 use crate::moving::register_with_current_runtime;
 use crate::net::tls::Stream;
 use crate::observe::shared_status::SharedStatus;
@@ -43,10 +46,15 @@ pub(in crate::api) async fn serve_http1(
     // If this fails, the thread that accepted the client goes on waking this task, which is only slower.
     drop(register_with_current_runtime(&mut stream));
     let (reader, writer) = tokio::io::split(stream);
-    let socket = TokioIo::new(tokio::io::join(Cursor::new(unread).chain(reader), writer));
+    let reader = ReadAhead::new(unread, reader);
+    let socket = TokioIo::new(tokio::io::join(reader.clone(), writer));
     let bridge = Bridge::new(Arc::clone(&dispatcher));
-    let answer = service_fn(move |request| {
+    // Whether the latest request is one that would ping its client over gRPC.
+    let needs_client = &AtomicBool::new(false);
+    let answer = service_fn(move |request: Request<Incoming>| {
         on_request();
+        let path = routes::grpc_path(request.uri().path());
+        needs_client.store(path.is_some_and(locks::may_ping), Relaxed);
         answer(Arc::clone(&bridge), request)
     });
     let mut settings = http1::Builder::new();
@@ -62,7 +70,9 @@ pub(in crate::api) async fn serve_http1(
             finishing.get_or_insert_with(|| dispatcher.service.finishing.subscribe());
         })?;
         // Whatever goes wrong here is the other side's loss alone.
-        connection.as_mut().poll(cx).map(|_| Ok(()))
+        let has_ended = connection.as_mut().poll(cx).is_ready()
+            || (needs_client.load(Relaxed) && reader.has_ended(cx));
+        if has_ended { Poll::Ready(Ok(())) } else { Poll::Pending }
     });
     serve.await
 }

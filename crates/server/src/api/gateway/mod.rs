@@ -11,6 +11,7 @@ mod bridge;
 mod exchange;
 mod http1;
 mod http2;
+mod read_ahead;
 mod replies;
 mod requests;
 mod response;

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_core::Failure;
 use tidemark_etcd::pb::request_op::Request as Op;
-use tidemark_etcd::pb::{DeleteRangeRequest, RequestOp, TxnRequest};
+use tidemark_etcd::pb::{DeleteRangeRequest, PutRequest, RequestOp, TxnRequest};
 use tidemark_mutant::{Mutant, activate};
 
 use self::call::{Line, Method, call};
@@ -142,4 +142,19 @@ fn a_creator_whose_key_a_guest_has_won_with_has_an_unknown_outcome() {
     cancel(&world, &first);
     assert!(matches!(first.outcome.get(), Some(Err(Failure::OutcomeUnknown(_)))));
     assert_eq!(world.state().queue().len(), 1);
+}
+
+#[test]
+fn a_release_whose_key_keeps_being_written_ends_and_names_the_remedy() {
+    let (world, holder, _) = candidate_behind_a_holder(&[]);
+    let held = holder.outcome.get().cloned().unwrap().unwrap();
+    let put = PutRequest { key: held.key.clone(), lease: held.lease, ..Default::default() };
+    let success = vec![RequestOp { request: Some(Op::RequestPut(put)) }];
+    let resignation = call(&world, Method::Resign(held), false);
+    for _ in 0..1000 {
+        world.state().txn(TxnRequest { success: success.clone(), ..Default::default() }).unwrap();
+        world.step();
+    }
+    let why = resignation.outcome.get().cloned().unwrap().unwrap_err();
+    assert!(why.to_string().contains("delete the key"), "{why}");
 }

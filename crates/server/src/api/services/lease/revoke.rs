@@ -40,19 +40,23 @@ pub(super) async fn serve(service: Arc<Service>, mut call: Call) {
 /// lease, once that is true.
 async fn revoke(backend: &Backend, who: &Requester, id: i64) -> Result<i64, Failure> {
     check_keys_agree(backend, who, id).await?;
+    let what = format!("LeaseRevoke {id:x}");
     let step = async |is_closed| {
         let outcome =
             backend.command::<Revoked>(who, Command::Revoke(Revoke { id, is_closed })).await;
-        outcome.inspect(|(it, _)| {
-            audit::note_keys(who, format_args!("LeaseRevoke {id:x}"), it.deleted);
-        })
+        outcome
+            .inspect(|(it, _)| audit::note_keys(who, &what, it.deleted))
+            .inspect_err(|why| audit::note_uncounted(who, &what, Err(why)))
     };
     let was_closed = match step(false).await {
         Err(Failure::Refused(
             Refusal::WriteTooLarge | Refusal::Contended | Refusal::TooManyRangeTombstones,
         )) => {
             let close = Command::Close(Close { id, if_due_at: None });
-            backend.command::<Closed>(who, close).await?.0.was_closed
+            let outcome = backend.command::<Closed>(who, close).await;
+            // The leader deletes the keys from here on, even if this call takes no further step.
+            audit::note_uncounted(who, &what, outcome.as_ref().map(|_| "ended a large lease"));
+            outcome?.0.was_closed
         }
         Ok((Revoked { was_closed: true, .. }, _)) => return Err(Refusal::LeaseNotFound.into()),
         outcome => return outcome.map(|(_, revision)| revision),
