@@ -158,3 +158,17 @@ fn a_release_whose_key_keeps_being_written_ends_and_names_the_remedy() {
     let why = resignation.outcome.get().cloned().unwrap().unwrap_err();
     assert!(why.to_string().contains("delete the key"), "{why}");
 }
+
+/// A known issue. The node cannot tell the key of a join whose outcome is unknown from that of a retry.
+#[test]
+#[should_panic(expected = "has left its key")]
+fn a_call_that_fails_and_is_never_repeated_leaves_no_key() {
+    for seed in 0..SEEDS {
+        let world = World::new(seed, true);
+        world.state().grant(1);
+        let line = call(&world, Method::Acquire { lease: 1, value: None }, false);
+        while world.step() {}
+        let has_won = line.outcome.get().unwrap().is_ok();
+        assert!(has_won || world.state().queue().is_empty(), "seed {seed} has left its key");
+    }
+}
