@@ -156,7 +156,8 @@ fn make_seed(
     open_as_seed(found, config.for_replica(0).name, seed)?.close()?;
     forget_standby(&config.data_dir)?;
     marker.remove(config)?;
-    config.dirs().check_in_place().map(|()| quarantine)
+    config.dirs().check_in_place().map_err(|error| NodeError::Refused(error.to_string()))?;
+    Ok(quarantine)
 }
 
 /// A backup must not lie among the files that the restore or the node replaces.

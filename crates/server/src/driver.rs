@@ -404,7 +404,7 @@ impl Driver {
             Event::Promoted(claim) => self.core.handle(Input::Promoted(claim)),
             Event::ArchiveAnswered(commit) => self.core.handle(Input::ArchiveAnswered(commit)),
             Event::TrailRead((through, bytes)) => {
-                self.core.handle(Input::TrailRead(through, bytes))
+                self.core.handle(Input::TrailRead(through, bytes));
             }
             Event::Restart => return Break(Ok(Exit::Restart)),
             Event::Stop => self.stop.is_due = true,

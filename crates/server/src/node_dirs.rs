@@ -3,9 +3,9 @@
 //! A node or a command [anchors](tidemark_disk::Anchor) them before its first look, and from then on works only in those. So it
 //! never overwrites or deletes what it has not examined, whatever is mounted meanwhile.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use tidemark_disk::{Anchor, name_of};
 
@@ -61,9 +61,9 @@ impl NodeDirs {
     }
 
     /// Fails if a command has worked in other directories than those that the operator now sees.
-    pub fn check_in_place(&self) -> Result<(), crate::NodeError> {
+    pub fn check_in_place(&self) -> io::Result<()> {
         self.replaced().map_or(Ok(()), |name| {
-            Err(crate::NodeError::Refused(format!(
+            Err(io::Error::other(format!(
                 "{} was mounted, unmounted or replaced while this command ran. The command has worked only in the \
                  directory that was there before, so run it again",
                 name.display()

@@ -174,7 +174,9 @@ async fn a_dark_site_that_starts_waits_for_a_successor_that_is_slow_to_answer() 
     let (cluster, mut dark) = go_on_without_a_site(Node::kill).await;
     cluster.nodes.iter().for_each(Node::freeze);
     // It waits for four election timeouts, and could elect a leader within two.
-    dark.iter_mut().for_each(|it| it.flags += " --election-timeout 3s");
+    for node in &mut *dark {
+        node.flags += " --election-timeout 3s";
+    }
     dark.iter_mut().for_each(Node::start);
     let answer_late = async {
         tokio::time::sleep(std::time::Duration::from_secs(5)).await;

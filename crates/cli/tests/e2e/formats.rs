@@ -113,7 +113,8 @@ pub fn write_log(
 
 #[tokio::test]
 async fn a_stored_data_directory_and_backup_are_still_read() {
-    for archive in [READABLE, "state-2-identity-1", "state-2", "state-3", "state-4", "state-6"] {
+    let versioned = ["state-2-identity-1", "state-2", "state-3", "state-4", "state-6", "state-7"];
+    for archive in [READABLE].into_iter().chain(versioned) {
         assert_is_read(archive).await;
     }
 }
@@ -121,7 +122,8 @@ async fn a_stored_data_directory_and_backup_are_still_read() {
 async fn assert_is_read(archive: &str) {
     let (mut cluster, backup) = unpack(archive).await;
     // Since version 0.1, a disk keeps its id only at its own address.
-    let _lock = (archive == "state-6").then(|| {
+    let is_past_version_10 = ["state-6", "state-7"].contains(&archive);
+    let _lock = is_past_version_10.then(|| {
         cluster.nodes[0] = Node::new("n1", cluster.dir.path(), "127.0.0.1", 22979);
         Cluster::list_as_members(&mut cluster.nodes, "");
         crate::upgrade::lock_addresses("node")
@@ -136,7 +138,8 @@ async fn assert_is_read(archive: &str) {
     assert_eq!(converted, archive.starts_with("state-2"));
     let marker = fs::read_to_string(Path::new(&dir).join("state/FORMAT")).unwrap();
     // Only a cluster of version 10 raises its version by itself.
-    assert_says(&marker, if archive == "state-6" { "state 6 " } else { "state 7 " });
+    let format = if is_past_version_10 { archive.replace('-', " ") } else { "state 8".into() };
+    assert_says(&marker, &format!("{format} "));
 
     tidemark(&format!("verify {}", backup.display())).await.unwrap();
     let mut restored = Cluster::plan(1, "127.0.0.1", "");

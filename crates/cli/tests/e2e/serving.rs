@@ -273,7 +273,9 @@ async fn a_node_whose_log_fails_exits_and_says_why() {
     let (leader, follower) = (cluster.leader().await, cluster.follower().await);
     let client = cluster.nodes[leader].connect().await;
     let node = &mut cluster.nodes[follower];
-    std::fs::rename(node.data_dir.join("log"), node.data_dir.join("gone")).unwrap();
+    // No further segment can be made, since directories have their names.
+    (1..100)
+        .for_each(|n| drop(std::fs::create_dir(node.data_dir.join(format!("log/{n:010}.seg")))));
     // Write enough to need another segment.
     let puts = (0..16).map(|_| client.kv_client()).map(async |mut client| {
         for _ in 0..200 {

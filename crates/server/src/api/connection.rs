@@ -9,7 +9,6 @@ mod lag;
 mod late_streams;
 pub(in crate::api) mod protocol_detection;
 pub(in crate::api) mod socket;
-pub(in crate::api) mod tables;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -30,8 +29,8 @@ use super::gateway::{self, Gateway, Http2Requests};
 use super::services::locks;
 use crate::api::connection::lag::Lag;
 use crate::api::connection::socket::Socket;
-use crate::api::connection::tables::StreamTables;
 use crate::api::dispatch::interruptions::{EVICTED, Interruptions, sleep};
+use crate::api::stream_tables::StreamTables;
 use crate::net::tls::Stream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -265,6 +264,6 @@ mod tests {
         let late = streams().flat_map(|stream| frame(0, 0, stream, &[0; 5]));
         let resets = exchange(late.collect()).await;
         let forgotten = resets.iter().filter(|it| **it == STREAM_CLOSED).count();
-        assert!(forgotten >= 100 - tables::REMEMBERED_STREAMS, "{resets:?}");
+        assert!(forgotten >= 100 - crate::api::stream_tables::REMEMBERED_STREAMS, "{resets:?}");
     }
 }

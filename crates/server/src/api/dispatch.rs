@@ -17,8 +17,8 @@ use tidemark_core::Failure;
 
 use super::budget::Account;
 use super::call::{Call, Outgoing};
-use super::connection::tables::REMEMBERED_STREAMS;
 use super::service::Service;
+use super::stream_tables::REMEMBERED_STREAMS;
 use crate::api::call::patience::Patience;
 use crate::api::call::requester::Credentials;
 use crate::api::dispatch::route::Method;

@@ -21,6 +21,7 @@ pub(crate) mod placement;
 pub(crate) mod probes;
 mod service;
 mod services;
+mod stream_tables;
 mod watch_hub;
 
 use std::io;
@@ -106,6 +107,7 @@ impl ApiServer {
         let readers = RuntimeThread::start("api-readers")?;
         let aside = RuntimeThread::start("api")?;
         aside.handle().spawn(services::upgrade::leave_first_version(Arc::clone(&backend)));
+        aside.handle().spawn(services::standbys::settle_keys(Arc::clone(&backend)));
         let handles = (readers.handle().clone(), aside.handle().clone());
         let service = Arc::new(Service::new(config, backend, metrics, &placement, handles));
         let (stopping, contenders) = (service.stopping.clone(), service.contenders.clone());

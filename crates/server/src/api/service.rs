@@ -87,7 +87,6 @@ impl Service {
         let backup_calls =
             (budget.limit_bytes(Pool::Calls) / BACKUP_REPLY_BYTES_MAX).min(BACKUP_CALLS_MAX);
         aside.spawn(crate::api::login::verifiers::replace_hashes(Arc::clone(&backend)));
-        aside.spawn(crate::api::services::standbys::settle_keys(Arc::clone(&backend)));
         aside.spawn(Arc::clone(&backend).maintain_users_mark(config.data_dir.clone()));
         Self {
             budget,

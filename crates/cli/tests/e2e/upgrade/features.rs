@@ -114,7 +114,7 @@ async fn assert_has_the_present(node: &Node) {
 
 #[tokio::test]
 async fn stored_users_leases_history_and_an_unswept_delete_serve_and_restore() {
-    for name in ["cluster-5", "cluster-6"] {
+    for name in ["cluster-5", "cluster-6", "cluster-7"] {
         Box::pin(assert_serves_and_restores(name)).await;
     }
 }

@@ -80,7 +80,7 @@ impl Ending {
 #[tokio::test]
 async fn a_stored_cluster_serves_every_key_revision_and_event_and_its_backup_restores() {
     for ending in [Ending::Stopped, Ending::Killed] {
-        for name in ["cluster-4", "cluster-5", "cluster-6"] {
+        for name in ["cluster-4", "cluster-5", "cluster-6", "cluster-7"] {
             let (_lock, mut cluster) = unpack(&ending.archive(name)).await;
             assert_upgrades(&mut cluster, STORED).await;
         }

@@ -15,8 +15,8 @@ use tokio::io::DuplexStream;
 use tokio::sync::OnceCell;
 
 use crate::api::call::Outgoing;
-use crate::api::connection::tables::{REMEMBERED_STREAMS, StreamTables};
 use crate::api::dispatch::{self, Dispatcher, Receiving};
+use crate::api::stream_tables::{REMEMBERED_STREAMS, StreamTables};
 
 /// The most of a call's replies that has crossed the bridge unread. The rest stays charged to its account.
 const WINDOW_BYTES: u32 = 8 << 10;

@@ -94,7 +94,7 @@ fn value_is_lost(seed: u64) -> Result<(), String> {
     world.clusters[0].lacks_value_since = Some(world.now);
     let mut has_alarm = false;
     run_for(&mut world, 3 * KEEP_MILLIS, |it| {
-        has_alarm |= alarms(it).concat().contains("not pruned")
+        has_alarm |= alarms(it).concat().contains("not pruned");
     })?;
     world.clusters[0].lacks_value_since = None;
     run_for(&mut world, 3 * KEEP_MILLIS, |_| {})?;

@@ -8,7 +8,7 @@ use crate::api::budget::{Account, Charge, Pool};
 
 /// How many streams h2 remembers after it has ended them first. Nothing is charged for those, and its default is thousands.
 /// A late frame of a forgotten stream is answered with a reset.
-pub(in crate::api) const REMEMBERED_STREAMS: usize = 10;
+pub(super) const REMEMBERED_STREAMS: usize = 10;
 /// What a stream takes in h2's tables, with the frames of one reply.
 const STREAM_BYTES: usize = 1536;
 /// What each further frame takes, in a table that grows by doubling.
@@ -20,7 +20,7 @@ const FEW_FRAMES: usize = 16;
 const MODEST_BYTES: usize = 5 * STREAM_BYTES + 5 * FRAME_BYTES;
 
 /// The charges for one HTTP/2 connection's tables.
-pub(in crate::api) struct StreamTables {
+pub(super) struct StreamTables {
     charge: Charge,
     /// What their own pool had no room for. It takes from that of the calls, so its client must use it or leave.
     excess: Charge,
