@@ -37,6 +37,11 @@ The node saves since when it has heard no majority, or each restart would give i
 
 **Wrong guess: a lapse need only clear the flag.** The model then confirms the original again under its old start, which supersedes nothing (`LapseKeepsStart`). So the node restarts itself once.
 
+**Wrong guess: the first tick is soon enough to save that.** A tester killed a start just after it had opened the log, and stopped a frozen process as it woke. Each gave five more minutes.
+The first save of a start now adds up the stops, and a process that wakes saves at its first reading of the clock. A kill between that waking and that save still renews the lease, since the log's thread may be first.
+
+The lease makes up for one copied disk. With two, the lapsed originals are a quorum of rebooted voters, as after a power cut.
+
 An original that rejoins a majority within those five minutes cannot be caught: it sees a short outage, and the copy's side sees a vouch that was true when it was given.
 
 ## Costs

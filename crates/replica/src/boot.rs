@@ -16,16 +16,14 @@
 //! Whatever the row, a disk that neither its runtime directory nor the operator [vouches for](vouching) is
 //! [unconfirmed](crate::safety::quorum). So is one whose machine has [lost time](crate::saved::lost_time).
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tidemark_kv::Opening;
 use tidemark_log::{Copied, Found, Index, Meta, Mode, Position, Term, Verdict};
 use tidemark_mutant::mutant;
 
 use crate::address::is_same_address;
-use crate::safety::rollback;
 use crate::safety::vouching::{self, RUNTIME_LEASE, has_lease};
+use crate::safety::{lease, rollback};
 use crate::saved::doubt::end_of;
 use crate::saved::lost_time::Vouch;
 use crate::{Config, DiskId, Doubt, Halt, Identity, Membership, Name, Rejoin};
@@ -73,8 +71,6 @@ pub struct Start {
     /// Whether the operator has vouched for the disk, which may take effect only later.
     pub(crate) is_adopted: bool,
     pub(crate) has_new_id: bool,
-    /// How much of its lease the disk has used up while it was stopped.
-    pub(crate) stopped_for: Duration,
 }
 
 impl Start {
@@ -85,7 +81,13 @@ impl Start {
 
     /// Has the log stop if it stands still for longer than the disk's lease, even before the replica exists. The next
     /// start then counts as a reboot, although the replica had no chance to save that.
+    ///
+    /// A sole voter's log holds none, since that would only make it wait for members that it has removed.
     pub fn hold_lease(&self, found: &mut Found) {
+        let membership = &self.identity.membership;
+        if membership.voters().map(|it| it.disk).eq([self.identity.disk]) {
+            return;
+        }
         if self.identity.doubt.is_confirmed() && has_lease(found) {
             found.keep_lease(RUNTIME_LEASE);
         } else {
@@ -188,9 +190,7 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         );
     }
     let counts_at_once = is_adopted && vouching::age_needed(&identity, config.host).is_zero();
-    if !identity.doubt.is_confirmed() {
-        identity.out_of_touch_since = None;
-    }
+    lease::note_stop(&mut identity, vouching::time_stopped(found));
     if identity.doubt.is_confirmed() || counts_at_once {
         identity.confirm(config.host);
     }
@@ -216,7 +216,6 @@ pub fn boot(config: &Config, found: &Found, state: StateFound) -> Result<Boot, B
         complaint,
         is_adopted,
         has_new_id,
-        stopped_for: if counts_at_once { Duration::ZERO } else { vouching::time_stopped(found) },
     })))
 }
 

@@ -24,7 +24,10 @@ pub(crate) fn waiting(
     if let Some(halt) = &cx.identity.halt {
         return Some(Waiting::Halted(halt.clone()));
     }
-    if cx.is_rejoining() {
+    // A restart waits for a save, so a disk that hangs or is full says more.
+    let cannot_save =
+        fitness.stall().is_some() || fitness.is_sitting_out(cx) || Headway::has_hung_log(cx);
+    if cx.is_rejoining() && !cannot_save {
         return Some(Waiting::Rejoining);
     }
     if let Some(successor) = cx.membership().successor() {

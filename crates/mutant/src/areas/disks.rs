@@ -97,6 +97,8 @@ macro_rules! disks {
             ElectBeforeArchiveAnswers,
             /// A log that ends before the node's own state is taken for sound.
             TrustLogBehindState,
+            /// A start that ends before its first tick renews the lease.
+            FailedStartRenewsLease,
             /// An empty disk comes back under the id of the one that it replaces.
             ReuseDiskId,
         } }

@@ -115,7 +115,7 @@ pub struct Replica {
 impl Replica {
     /// Starts on a log that was accepted with `start.meta()`, and has these terms.
     pub fn new(config: Config, start: Start, terms: Terms) -> Self {
-        let Start { identity, term, vote, state, complaint, is_adopted, stopped_for, .. } = start;
+        let Start { identity, term, vote, state, complaint, is_adopted, .. } = start;
         let mut rng = Rng::with_seed(config.seed);
         let mut cx = Context::new(config, identity, term, vote, terms);
         adoption::resume(&mut cx);
@@ -143,7 +143,7 @@ impl Replica {
             exchange: StatusExchange::default(),
             outsiders: trust::Outsiders::default(),
             rollback,
-            lease: Lease::new(stopped_for),
+            lease: Lease::default(),
             trail: Trail::new(),
             forgotten_since: None,
             roll_call: RollCall::default(),
@@ -242,7 +242,7 @@ impl Replica {
     pub fn set_clock(&mut self, now: Duration) {
         self.cx.clock = now.as_millis() as u64;
         self.cx.peers.note_clock(self.cx.clock);
-        if self.lease.has_lapsed(&self.cx) {
+        if self.lease.has_lapsed(&mut self.cx) {
             let why = "for five minutes this node has stood still, synced nothing or heard no majority, so \
                        another copy of its disk may have been vouched for";
             self.rejoin(Rejoin::Unconfirmed, why);

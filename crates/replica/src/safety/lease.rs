@@ -13,42 +13,62 @@ use tidemark_mutant::mutant;
 
 use crate::node::context::{Context, Urgency};
 use crate::safety::vouching::RUNTIME_LEASE;
+use crate::saved::identity::Identity;
 use crate::saved::membership::Member;
 
+/// An answer that is older shows no contact, even if the process has stood still and so has counted no ticks since.
+const ANSWER_MILLIS_MAX: u64 = 10_000;
+
+/// Both times are on the machine's monotonic clock, and are known from its first reading.
+#[derive(Default)]
 pub(crate) struct Lease {
-    /// How long the last process on this disk had been stopped when this one started.
-    stopped_for: Duration,
-    /// On the machine's monotonic clock. It is known from the first reading of that.
     renewed_at: Option<u64>,
+    /// When a majority was last heard, whether or not the log worked.
+    in_touch_at: u64,
 }
 
 impl Lease {
-    pub fn new(stopped_for: Duration) -> Self {
-        Self { stopped_for, renewed_at: None }
-    }
-
     /// Whether this disk must count as rebooted from now on. This is asked at every reading of the clock.
-    pub fn has_lapsed(&mut self, cx: &Context) -> bool {
+    pub fn has_lapsed(&mut self, cx: &mut Context) -> bool {
         mutant!(LeaseLastsWhileRunning => return false);
         let renewed_at = *self.renewed_at.get_or_insert_with(|| {
-            let stopped_at = cx.clock.saturating_sub(self.stopped_for.as_millis() as u64);
+            self.in_touch_at = cx.clock;
+            let stopped_at = cx.clock.saturating_sub(cx.identity.stopped_millis.unwrap_or(0));
             cx.identity.out_of_touch_since.unwrap_or(stopped_at)
         });
+        if cx.clock > self.in_touch_at + ANSWER_MILLIS_MAX && is_needed(cx) {
+            // A process that wakes may be stopped before its next tick.
+            note_touch(cx, Some(renewed_at));
+        }
         cx.clock.saturating_sub(renewed_at) > RUNTIME_LEASE.as_millis() as u64 && is_needed(cx)
     }
 
     /// The disk has just been confirmed.
     pub fn begin(&mut self, cx: &Context) {
-        self.renewed_at = Some(cx.clock);
+        *self = Self { renewed_at: Some(cx.clock), in_touch_at: cx.clock };
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         let Some(renewed_at) = &mut self.renewed_at else { return };
-        let in_touch_at = if is_needed(cx) { majority_heard_at(cx) } else { Some(cx.clock) };
+        let heard_at = if is_needed(cx) { majority_heard_at(cx) } else { Some(cx.clock) };
+        let heard_at = heard_at.filter(|at| cx.clock <= at + ANSWER_MILLIS_MAX);
+        self.in_touch_at = heard_at.unwrap_or_default().max(self.in_touch_at);
         if !is_log_overdue(cx) {
-            *renewed_at = in_touch_at.unwrap_or_default().max(*renewed_at);
+            *renewed_at = heard_at.unwrap_or_default().max(*renewed_at);
         }
-        note_touch(cx, in_touch_at.is_none().then_some(*renewed_at));
+        note_touch(cx, heard_at.is_none().then_some(*renewed_at));
+    }
+}
+
+/// Adds a stop to what the first save of a start records. Opening the log renews the runtime directory, so a start that
+/// is killed before its first tick would otherwise leave the next one five more minutes.
+pub(crate) fn note_stop(identity: &mut Identity, stopped_for: Duration) {
+    mutant!(FailedStartRenewsLease => identity.stopped_millis = None);
+    if identity.doubt.is_confirmed() {
+        let millis = identity.stopped_millis.unwrap_or(0) + stopped_for.as_millis() as u64;
+        identity.stopped_millis = Some(millis).filter(|it| *it > 0);
+    } else {
+        (identity.stopped_millis, identity.out_of_touch_since) = (None, None);
     }
 }
 
@@ -81,8 +101,10 @@ fn majority_heard_at(cx: &Context) -> Option<u64> {
 
 /// Saves since when no majority has answered. A restart would otherwise renew the lease of a node that is cut off.
 fn note_touch(cx: &mut Context, out_of_touch_since: Option<u64>) {
+    let has_stopped = cx.identity.stopped_millis.take().is_some();
     mutant!(RestartRenewsLease => return);
-    if cx.identity.out_of_touch_since != out_of_touch_since && !cx.has_withdrawn() {
+    if (has_stopped || cx.identity.out_of_touch_since != out_of_touch_since) && !cx.has_withdrawn()
+    {
         cx.identity.out_of_touch_since = out_of_touch_since;
         cx.request_save(Urgency::Prompt);
     }

@@ -168,6 +168,9 @@ pub struct Identity {
     /// The index of the last checkpoint that it has set out to install. Its state may be ahead of its log only there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) installed: Option<Index>,
+    /// For how long it has been stopped since a process last got as far as to note that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) stopped_millis: Option<u64>,
     /// What former members remember of this disk, where the operator has vouched for it all the same.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) overruled: BTreeMap<Name, DurableProgress>,
@@ -269,6 +272,7 @@ impl Identity {
             witnessed_open: None,
             waived_commit: None,
             installed: None,
+            stopped_millis: None,
             out_of_touch_since: None,
             clocks: Clocks::default(),
             last_opening: None,

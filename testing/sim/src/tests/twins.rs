@@ -244,6 +244,8 @@ enum Absence {
     Pause,
     Partition,
     PartitionAndRestarts,
+    KilledStarts,
+    PausesAndRestarts,
 }
 
 /// A and the adopted copy sell a slot. The original then comes back beside B, which never hears of the copy.
@@ -254,7 +256,7 @@ fn original_comes_back(world: &mut World, absence: Absence) -> Checked {
         world.write(a, 1)?;
     }
     let copy = world.start_twin(c)?;
-    let is_cut_off = matches!(absence, Absence::Partition | Absence::PartitionAndRestarts);
+    let is_cut_off = !matches!(absence, Absence::Hang | Absence::Pause);
     world.split(&[&[a, copy], &[b, c][..if is_cut_off { 0 } else { 2 }]]);
     if absence == Absence::Pause {
         world.machines[c].paused_until = world.now() + lease() + 3 * A_WHILE;
@@ -263,6 +265,23 @@ fn original_comes_back(world: &mut World, absence: Absence) -> Checked {
     for _ in 0..if absence == Absence::PartitionAndRestarts { 3 } else { 0 } {
         world.run_for(lease() / 4)?;
         world.restart(&[b, c], Stop::Kill, &[])?;
+    }
+    if matches!(absence, Absence::KilledStarts | Absence::PausesAndRestarts) {
+        for _ in 0..3 {
+            let lasts = lease() / 3;
+            if absence == Absence::KilledStarts {
+                switch_off(world, &[b, c])?;
+                world.run_for(lasts)?;
+            } else {
+                [b, c]
+                    .into_iter()
+                    .try_for_each(|machine| world.inject(Fault::Pause { machine, lasts }))?;
+                world.run_for(lasts + 2 * TICK)?;
+                switch_off(world, &[b, c])?;
+            }
+            [b, c].into_iter().try_for_each(|machine| world.boot(machine))?;
+            world.run_for(if absence == Absence::KilledStarts { 0 } else { 4 * TICK })?;
+        }
     }
     world.await_confirmation(copy)?;
     world.await_service(a)?;
@@ -296,6 +315,17 @@ pub fn an_original_that_restarts_while_it_is_cut_off_counts_as_rebooted() {
     let plan = Plan::plain(Strict, 3);
     let scenario: Scenario = |it| original_comes_back(it, Absence::PartitionAndRestarts);
     catches(Mutant::RestartRenewsLease, Promise::OneLeader, &plan, scenario);
+}
+
+#[test]
+pub fn an_original_whose_starts_are_killed_counts_as_rebooted() {
+    let scenario: Scenario = |it| original_comes_back(it, Absence::KilledStarts);
+    catches(Mutant::FailedStartRenewsLease, Promise::OneLeader, &Plan::plain(Strict, 3), scenario);
+}
+
+#[test]
+fn an_original_that_is_restarted_as_it_wakes_counts_as_rebooted() {
+    heals(&Plan::plain(Strict, 3), |it| original_comes_back(it, Absence::PausesAndRestarts));
 }
 
 /// Links fail at random, each machine finds either copy under their name, and processes restart. Nobody vouches.
