@@ -110,7 +110,9 @@ impl Host {
                 return Some(Input::Served(read.origin, answer));
             }
             Output::SteppedDown => self.has_stepped_down = true,
-            Output::SnapshotLimit(_) | Output::WatchLimit(_) => {}
+            Output::SnapshotLimit(_)
+            | Output::WatchLimit(_)
+            | Output::Trail(tidemark_replica::TrailAction::Drop) => {}
             other => panic!("a sole voter asked for {other:?}"),
         }
         None
