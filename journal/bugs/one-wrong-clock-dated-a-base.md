@@ -6,7 +6,7 @@
 
 **Cause** A base's date was one machine's word, and the two clocks that pruning compared could be the same.
 
-**Fix** A backup also reads its node's clock. It prunes by the earlier, and dates by the later, and no base is dated before the archive's last mark. A member prunes only by another's marks, and at most two intervals beyond the last pruning. `restore` refuses only if a second date agrees, and has `--trust-clock`.
+**Fix** A backup also reads its node's clock. It prunes by the earlier, and dates by the later, and no base is dated before the archive's last mark. A member prunes only by another's marks, and after a jump of over two intervals only by the date of the last pruning. `restore` refuses only if a second date agrees, and has `--trust-clock`.
 
 **Cost** After a quiet time, pruning catches up one interval later. A cluster of one whose clock stays wrong for a day is still pruned by it. A node of the last release does not tell its time.
 

@@ -23,7 +23,7 @@ So a *survey* lists the store, and its `Holes` lie beside the manifest in memory
 The writer pauses 100 times as long as its last survey took. That replaced a check of the first run alone.
 
 Marking a base that lacks values as one that takes no runs was suggested, since the last release would honour that. It lost: a cluster with one lost value could then never end a gap, or begin an archive.
-The base's own file `DAMAGE` has the fact already. Rot is the one thing that a listing cannot show, so whoever finds it leaves an empty marker beside the object.
+The base's own file `DAMAGE` has the fact already. Rot is the one thing that a listing cannot show, so a base that finds it leaves an empty marker beside the object.
 
 ## A restore does not shorten itself
 

@@ -27,6 +27,8 @@ use crate::s3::{self, Variables};
 const LISTED_MAX: usize = 1000;
 /// No object comes near this, so one that is larger is not read.
 const OBJECT_BYTES_MAX: u64 = 1 << 30;
+/// How `EIO`, `EBADMSG` and `EUCLEAN` end.
+const ROT_ERRORS: [&str; 3] = ["(os error 5)", "(os error 74)", "(os error 117)"];
 const PROBE: &str = "probe";
 const UNLISTED: &str = "the store has objects here that its listings do not show, so no archive could be found in it. \
     AWS_ENDPOINT_URL must not have the bucket's name in it. If it had, any earlier objects lie under s3://BUCKET/BUCKET/PREFIX";
@@ -139,7 +141,21 @@ impl Bucket {
         Ok(self.runtime().block_on(request(store.objects())))
     }
 
+    /// A file system with checksums, or a bad sector, shows rot as an error. So does a mount that is lost, but for every file.
     pub fn get(&self, name: &str) -> Result<Bytes, ArchiveError> {
+        let is_unreadable = |outcome: &Result<_, _>| {
+            let has_sign = |why: &str| ROT_ERRORS.iter().any(|it| why.ends_with(it));
+            self.directory.is_some()
+                && matches!(outcome, Err(ArchiveError::Unavailable(why)) if has_sign(why))
+        };
+        let outcome = self.read(name);
+        if is_unreadable(&outcome) && self.read(PROBE).is_ok() && is_unreadable(&self.read(name)) {
+            return Err(ArchiveError::Damaged(name.to_owned(), "its disk cannot read it"));
+        }
+        outcome
+    }
+
+    fn read(&self, name: &str) -> Result<Bytes, ArchiveError> {
         self.request(async |store| {
             let found = store.get(&name.into()).await.map_err(|error| match error {
                 object_store::Error::NotFound { .. } => ArchiveError::Missing(name.to_owned()),

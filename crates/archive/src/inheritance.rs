@@ -52,6 +52,7 @@ impl Archive {
             }
             Ok(stored) => stored,
         };
+        let list = base_object_name(id);
         let mut lost = self.lost_objects(&stored)?;
         let gone: HashSet<_> = lost.iter().map(|it| it.0).collect();
         let mut objects: Vec<_> =
@@ -72,7 +73,8 @@ impl Archive {
             self.in_order((sized, AHEAD_BYTES_MAX), |it, id| (id, it.is_sound(id)))
         {
             goes_on()?;
-            if !is_sound? {
+            // A store may fail for one object alone. Sending that again is always safe.
+            if !is_sound.or_else(|why| self.bucket.get(&list).map(|_| false).map_err(|_| why))? {
                 // Whoever prunes must know that the bases which have it are broken.
                 self.bucket.put(&format!("{}{DAMAGED}", base_object_name(id)), Bytes::new())?;
                 lost.push(id);

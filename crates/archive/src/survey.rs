@@ -129,7 +129,8 @@ impl<'a> Names<'a> {
             let name = format::base_object_name(id);
             // Somebody may have put a good copy in its place.
             if !self.has(&name)?
-                || (self.is_listed(&format!("{name}{DAMAGED}"))? && !self.archive.is_sound(id)?)
+                || (self.is_listed(&format!("{name}{DAMAGED}"))?
+                    && !self.archive.is_sound(id).unwrap_or(false))
             {
                 lost.push(id);
             }

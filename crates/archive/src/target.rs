@@ -1,5 +1,7 @@
 //! Turns `--until` into a base and a last entry.
 
+use std::ops::Range;
+
 use tidemark_core::archive::{Base, Manifest, Span, Stretch};
 use tidemark_kv::{Effects, MarkTime};
 use tidemark_log::Index;
@@ -12,6 +14,8 @@ use crate::until::{Until, time_of};
 const CLOCK_ERROR_MILLIS: u64 = 60_000;
 /// A time may lack the writes of so long before it.
 const GRAIN_MILLIS: u64 = 100;
+/// A mark that is further ahead of its successors than this is plainly wrong, and makes no time ambiguous.
+const OVERLAP_MILLIS_MAX: u64 = 24 * 60 * 60 * 1000;
 /// An error names so many of the stretches that can be restored.
 const NAMED_STRETCHES_MAX: usize = 4;
 
@@ -80,6 +84,17 @@ impl Archive {
         let dates: Vec<_> =
             dates.filter(|it| (stretch.first..=stretch.last).contains(&it.0)).collect();
         let known = dates.iter().filter(|it| it.1 <= millis).map(|it| it.0).max();
+        let entries = stretch.first..known.unwrap_or(stretch.first);
+        if let Some(MarkTime { through, .. }) =
+            self.mark_beyond(&manifest.spans, &entries, millis)?
+        {
+            return Err(ArchiveError::Refused(format!(
+                "the leaders' clocks disagree about {}: revision {through} is dated after it, and the later revision \
+                 {} before it. Give a revision",
+                time_of(millis),
+                entries.end.0
+            )));
+        }
         let is_dated = |known| {
             // Two backups have one sale between them, and nothing says when that was made.
             let was_last = dates.iter().any(|it| it.0 == known && millis <= it.1 + GRAIN_MILLIS);
@@ -94,6 +109,37 @@ impl Archive {
                 ))
             })
         })
+    }
+
+    /// A mark that dates one of these `entries` after the time `millis`.
+    ///
+    /// Keys are deleted at noon, and then a member leads whose clock is a minute slow. Its marks would bring that delete into 11:59:30.
+    fn mark_beyond(
+        &self,
+        spans: &[Span],
+        entries: &Range<Index>,
+        millis: u64,
+    ) -> Result<Option<MarkTime>, ArchiveError> {
+        let later = millis + 1..millis.saturating_add(OVERLAP_MILLIS_MAX);
+        let may_have = |span: &&Span| {
+            let is_later =
+                span.times.is_some_and(|it| it.latest >= later.start && it.earliest < later.end);
+            is_later && span.last.index > entries.start && span.first <= entries.end
+        };
+        for span in spans.iter().filter(may_have) {
+            let found = if span.depth > 0 {
+                self.mark_beyond(&self.page(span)?, entries, millis)?
+            } else {
+                let is_it = |it: &MarkTime| {
+                    later.contains(&it.millis) && entries.contains(&Index(it.through))
+                };
+                self.run(span)?.iter().filter_map(MarkTime::of).find(is_it)
+            };
+            if found.is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(None)
     }
 
     /// Whether the runs lead from `known` to a later mark, and each leader that wrote in between has recorded times.

@@ -251,6 +251,18 @@ fn a_time_finds_its_revision_although_one_leader_lived_in_1970_and_one_in_2100()
 }
 
 #[test]
+fn a_time_that_a_later_slow_clock_has_had_again_is_refused() {
+    let start = unix_millis() + 3_600_000;
+    let (_dir, archive) =
+        archive(&[0, 10_000, 3000, 5000, 12_000].map(|it| start + it), &Seal::default());
+    let manifest = archive.manifest().unwrap();
+    let index_at =
+        |it| archive.target(&manifest, Some(Until::Time(start + it))).map(|it| it.index.0);
+    assert!(index_at(8000).unwrap_err().to_string().contains("clocks disagree"));
+    assert_eq!([index_at(2000), index_at(12_000)], [Ok(1), Ok(9)]);
+}
+
+#[test]
 fn a_time_is_refused_while_a_leader_wrote_and_recorded_none() {
     let start = unix_millis() + 3_600_000;
     // The second put's term has no mark, unless it is also the term of the first mark.

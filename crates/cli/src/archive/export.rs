@@ -1,6 +1,7 @@
 //! `tidemark export`: prints the keys of a prefix as they were at some revision or time, without a cluster.
 
 use std::ffi::OsString;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{BufWriter, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -65,7 +66,7 @@ fn print(store: &Store, prefix: &[u8]) -> anyhow::Result<u64> {
     let key = Bytes::copy_from_slice(if prefix.is_empty() { &[0] } else { prefix });
     let mut range =
         RangeRequest { key, range_end: end_of(prefix), limit: PAGE_KEYS_MAX, ..Default::default() };
-    let mut total = None;
+    let (mut total, export) = (None, export_id(prefix, store));
     loop {
         let page = match read(&view, &Request::Range(range.clone()).by(Principal::operator())) {
             Ok(Response::Range(page)) => page,
@@ -82,7 +83,7 @@ fn print(store: &Store, prefix: &[u8]) -> anyhow::Result<u64> {
         let lines = *total.get_or_insert(page.count as u64);
         for row in &page.kvs {
             count += 1;
-            writeln!(out, "{}", line::encode(row, Place { line: count, lines }))?;
+            writeln!(out, "{}", line::encode(row, Place { line: count, lines, export }))?;
         }
         let Some(last) = page.kvs.last().filter(|_| page.more) else { break };
         (range.key, range.limit) =
@@ -93,6 +94,12 @@ fn print(store: &Store, prefix: &[u8]) -> anyhow::Result<u64> {
         "{count} keys were read, which is not what the state counts"
     );
     Ok(out.flush().map(|()| count)?)
+}
+
+/// The same export has the same lines each time.
+fn export_id(prefix: &[u8], store: &Store) -> u32 {
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    hasher.hash_one((prefix, store.progress().position.index.0)) as u32
 }
 
 /// The first key beyond all that have `prefix`, or etcd's sign for no end.

@@ -75,11 +75,11 @@ pub enum Extent {
 impl Extent {
     /// Reads all of the file. It may have the lines of several exports, in any order.
     pub fn of(path: &Path) -> anyhow::Result<Self> {
-        let (mut is_empty, mut exports) = (true, BTreeMap::<u64, Vec<u64>>::new());
+        let (mut is_empty, mut exports) = (true, BTreeMap::<(u64, u32), Vec<u64>>::new());
         for row in rows_in(path)? {
             is_empty = false;
-            if let Some(Place { line, lines }) = row?.1 {
-                exports.entry(lines).or_default().push(line);
+            if let Some(Place { line, lines, export }) = row?.1 {
+                exports.entry((lines, export)).or_default().push(line);
             }
         }
         if is_empty {
@@ -88,7 +88,7 @@ impl Extent {
             ));
         }
         let mut extent = Self::Whole;
-        for (lines, mut numbers) in exports {
+        for ((lines, _), mut numbers) in exports {
             numbers.sort_unstable();
             numbers.dedup();
             let (count, last) = (numbers.len() as u64, numbers[numbers.len() - 1]);
@@ -118,7 +118,10 @@ mod tests {
 
     fn text_of(numbers: &[u64]) -> String {
         let row = KeyValue { key: "slot".into(), value: "ada".into(), ..KeyValue::default() };
-        numbers.iter().map(|&line| line::encode(&row, Place { line, lines: 4 }) + "\n").collect()
+        numbers
+            .iter()
+            .map(|&line| line::encode(&row, Place { line, lines: 4, export: 1 }) + "\n")
+            .collect()
     }
 
     #[test]
@@ -159,6 +162,8 @@ mod tests {
         for filtered in [&[2][..], &[1, 3], &[1, 2, 4]] {
             assert!(matches!(extent(filtered), Extent::Filtered(_)), "{filtered:?}");
         }
+        let two = text_of(&[1, 2, 3, 4]) + &text_of(&[1]).replace("\"export\":1", "\"export\":2");
+        assert!(matches!(extent_of(two.as_bytes()).unwrap(), Extent::Cut(_)));
         assert_eq!(extent_of(br#"{"key":"YQ==","value":"Yg=="}"#).unwrap(), Extent::Whole);
     }
 }

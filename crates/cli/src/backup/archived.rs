@@ -159,7 +159,9 @@ fn fault(archiver: &Archiver, now: Now) -> Option<(String, bool)> {
     let lasting = archiver
         .refusal(now)
         .or_else(|| of(|it| *it == Job::Base).filter(|_| archiver.holds_basing() != Some(true)));
-    lasting.map(|why| (why, true)).or_else(|| {
+    let vanished = || "the archive has vanished from there, as if its mount were gone".to_owned();
+    let vanished = archiver.has_vanished().then(|| (vanished(), false));
+    lasting.map(|why| (why, true)).or(vanished).or_else(|| {
         of(|it| matches!(it, Job::Look | Job::Hash | Job::Create)).map(|why| (why, false))
     })
 }

@@ -61,6 +61,8 @@ pub struct Archiver {
     pub(super) base: BaseWork,
     /// The archive's last mark when that base began.
     base_millis_min: u64,
+    /// When this process last saw a base being added.
+    pub(super) base_added_at: Option<u64>,
     run_size: RunSize,
     pub(super) housekeeping: Housekeeping,
     turns: Turns,
@@ -134,6 +136,7 @@ impl Archiver {
             next_run_at: 0,
             base: BaseWork::Resting(0),
             base_millis_min: 0,
+            base_added_at: None,
             run_size: RunSize::new(),
             turns: Turns::default(),
             sampling: None,
@@ -385,12 +388,20 @@ impl Archiver {
     /// Notes if the `found` manifest is not from the archive that was seen last, or is from an older copy of that.
     fn notice_other_store(&mut self, found: &Manifest, now: u64) {
         let Some(View { manifest: before, .. }) = &self.view else { return };
+        let last_base =
+            |it: &Manifest| it.bases.iter().rfind(|it| it.takes_runs()).map(|it| it.index);
+        if last_base(found) > last_base(before) {
+            self.base_added_at = Some(now);
+        }
         let has_past = found.has_past_of(before);
         if found.number < before.number || !has_past {
             self.housekeeping.doubt_store();
         }
         match &self.vanished {
-            Some((last, _)) if found.has_past_of(last) => self.vanished = None,
+            // The archive under the mount point grows, and would come to pass for the true one.
+            Some((last, _)) if found.has_past_of(last) && !found.shares_base_with(before) => {
+                self.vanished = None;
+            }
             None if !has_past && before.is_of(self.standing.cluster_id) => {
                 self.vanished = Some((before.clone(), now));
             }
@@ -399,7 +410,12 @@ impl Archiver {
     }
 
     /// Whether the store is empty, and its archive may yet come back. A new one would lie under the mount point, on this machine's disk.
+    ///
+    /// A backup never writes to another archive than the one that it has found first.
     fn awaits_archive(&self, now: u64) -> bool {
+        if self.settings.purpose == Purpose::OneBase {
+            return self.has_vanished();
+        }
         self.view.as_ref().is_some_and(|it| it.manifest.number == 0)
             && self.vanished.as_ref().is_some_and(|(_, since)| now < since + VANISHED_MILLIS)
     }
@@ -664,6 +680,11 @@ impl Archiver {
     pub fn has_no_basing(&self) -> bool {
         self.view.as_ref().is_some_and(|it| it.manifest.number > 0)
             && self.holds_basing() != Some(true)
+    }
+
+    /// Whether the archive that it has seen is no longer at its URL.
+    pub fn has_vanished(&self) -> bool {
+        self.vanished.is_some()
     }
 
     /// The recent failures that no success has followed, oldest first.

@@ -208,7 +208,8 @@ impl Housekeeping {
             // A full store takes no manifest that only moves that date on.
             (Purpose::Continuous, Some(mark)) if self.is_store_full(now.elapsed) => mark,
             (Purpose::Continuous, Some(mark)) => {
-                mark.min(manifest.pruned_at + 2 * self.interval_millis())
+                let has_jumped = now.earlier() > manifest.pruned_at + 2 * self.interval_millis();
+                if has_jumped { mark.min(manifest.pruned_at) } else { mark }
             }
             _ => manifest.last_time()?,
         };

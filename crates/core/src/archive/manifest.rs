@@ -349,15 +349,19 @@ impl Manifest {
         age > MANIFESTS_KEPT && !is_milestone
     }
 
-    /// Whether it has what an `earlier` one had, or is old enough to have pruned that. If not, it is the beginning of another archive.
+    pub(super) fn shares_base_with(&self, other: &Self) -> bool {
+        self.bases.iter().any(|it| other.bases.contains(it))
+    }
+
+    /// Whether it has what an `earlier` one had, or has been written for long enough to have pruned that or to have begun before it.
+    ///
+    /// If not, it is a new archive, or what a member once wrote under its mount point.
     pub(super) fn has_past_of(&self, earlier: &Self) -> bool {
-        let (Some(first), Some(last)) = (earlier.bases.first(), earlier.bases.last()) else {
-            return true;
-        };
-        self.bases.first().is_some_and(|it| it.millis <= first.millis)
-            || self.bases.contains(last)
-            || self.bases.first().is_some_and(|it| earlier.bases.contains(it))
-            || self.pruned_through > Index(0)
+        let Some(first) = earlier.bases.first() else { return true };
+        let is_older = self.bases.first().is_some_and(|it| it.millis <= first.millis);
+        let has_pruned = self.pruned_through > Index(0) && self.next > Some(first.index);
+        self.shares_base_with(earlier)
+            || (2 * self.number >= earlier.number && (is_older || has_pruned))
     }
 
     /// Whether a run or a page that ends at `last` may be deleted. `pruned_through` never falls, so no later manifest needs it either.

@@ -212,7 +212,9 @@ impl Archiver {
             self.settings.keep_millis.map_or(DAY_MILLIS, |keep| DAY_MILLIS.min(keep / 2));
         // A base that a wrong clock has dated far ahead would never grow old.
         let taken_at = bases.rfind(|it| it.millis <= now.unix + interval).unwrap_or(last).millis;
-        let age = now.unix.saturating_sub(taken_at);
+        // Beside a leader whose clock is fast, every new base has such a date, and none would count.
+        let seen_age = self.base_added_at.map_or(u64::MAX, |at| now.elapsed - at);
+        let age = now.unix.saturating_sub(taken_at).min(seen_age);
         let is_outgrown = manifest.bytes_since_base / intervals
             >= last.bytes.max(RUN_BYTES_PER_BASE_MIN)
             && age >= self.settings.keep_millis.map_or(0, |keep| keep / BASES_MAX);

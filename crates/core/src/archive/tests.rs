@@ -233,6 +233,20 @@ fn a_base_that_is_broken_or_lacks_values_replaces_no_better_one() {
 }
 
 #[test]
+fn what_was_once_written_under_the_mount_point_does_not_pass_for_the_archive() {
+    let of = |number, first: u64, last: u64| Manifest {
+        number,
+        bases: vec![base(first, Some(1))],
+        next: Some(Index(last + 1)),
+        pruned_through: Index(first),
+        ..Manifest::default()
+    };
+    assert!(!of(20, 5, 50).has_past_of(&of(9000, 7000, 8000)));
+    assert!(of(9000, 7000, 8000).has_past_of(&of(20, 8100, 8200)));
+    assert!(of(9000, 7000, 8000).has_past_of(&of(6000, 4000, 5000)));
+}
+
+#[test]
 fn some_manifest_that_a_copy_has_listed_outlasts_that_copy() {
     for (listed_at, copied_at) in [(2, 500), (10, 100_000), (5000, 9000), (13_000_000, 13_400_000)]
     {

@@ -185,3 +185,26 @@ fn a_full_store_is_pruned_once_less_is_to_be_kept() {
         );
     }
 }
+
+#[test]
+fn a_leader_whose_clock_is_fast_causes_no_more_bases() {
+    let mut world = busy_cluster(1, 3).unwrap();
+    world.processes[0].clock_ahead = super::YEAR_MILLIS;
+    run_for(&mut world, 3 * KEEP_MILLIS, |_| {}).unwrap();
+    assert!(
+        (3..=6).contains(&world.store().added_bases.len()),
+        "{}",
+        world.store().added_bases.len()
+    );
+}
+
+#[test]
+fn a_backup_whose_archive_has_vanished_begins_no_other() {
+    let mut world = busy_cluster(1, 3).unwrap();
+    world.add_process(0, 0, 100_000);
+    run_for(&mut world, 125, |_| {}).unwrap();
+    world.stores.push(Store::default());
+    world.processes[3].mount = 1;
+    run_for(&mut world, 2 * KEEP_MILLIS, |_| {}).unwrap();
+    assert!(world.processes[3].archiver.has_vanished() && world.stores[1].newest().is_none());
+}
