@@ -55,7 +55,7 @@ def full_store(rig: Rig) -> str:
     node.flags["archive_keep"] = "5s"
     serving(start(nodes))
     revision = insist(node.etcd.put, "sale/1", "ben").revision()
-    require(until(lambda: status(rig, url)["last_revision"] >= revision, 120, 1), lambda: f"it stands still: {alarms(nodes)}")
+    require(until(lambda: (it := status(rig, url))["last_revision"] >= revision and not it["gaps"], 120, 1), lambda: f"it stands still: {alarms(nodes)}")
     require(export(rig, url, "sale/", revision).keys() == {"sale/0", "sale/1"}, "it differs")
     return "it goes on"
 
