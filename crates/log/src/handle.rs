@@ -100,6 +100,12 @@ impl Handle {
         self.shared.engine.hold_lease(length);
     }
 
+    /// From now on, the log [holds no lease](Self::hold_lease), unless that has lapsed already.
+    pub fn release_lease(&self) {
+        let engine = &self.shared.engine;
+        engine.lease.lock().release(engine.disk.uptime());
+    }
+
     /// Fails once the lease has lapsed, even if the log's threads have yet to notice. Ask before anything leaves the node.
     pub fn check_lease(&self) -> Result<()> {
         self.shared.engine.check_lease()

@@ -47,6 +47,13 @@ impl Lease {
         self.length.is_some() && now.saturating_sub(self.ran_at) >= PROBE_AFTER
     }
 
+    /// A lease that has lapsed stays so.
+    pub fn release(&mut self, now: Duration) {
+        if self.check(now).is_ok() {
+            (self.length, self.shorter) = (None, None);
+        }
+    }
+
     pub fn check(&self, now: Duration) -> Result<()> {
         for (lease, from) in self.length.map(|it| (it, self.ran_at)).into_iter().chain(self.shorter)
         {

@@ -81,13 +81,7 @@ impl Start {
 
     /// Has the log stop if it stands still for longer than the disk's lease, even before the replica exists. The next
     /// start then counts as a reboot, although the replica had no chance to save that.
-    ///
-    /// A sole voter's log holds none, since that would only make it wait for members that it has removed.
     pub fn hold_lease(&self, found: &mut Found) {
-        let membership = &self.identity.membership;
-        if membership.voters().map(|it| it.disk).eq([self.identity.disk]) {
-            return;
-        }
         if self.identity.doubt.is_confirmed() && has_lease(found) {
             found.keep_lease(RUNTIME_LEASE);
         } else {

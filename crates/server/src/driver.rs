@@ -311,6 +311,9 @@ impl Driver {
         if let Some(recorder) = &mut self.recorder {
             recorder.tick(replica.machine_record(), now);
         }
+        if replica.is_sole_voter() && replica.identity().pending.is_empty() {
+            self.log.release_lease();
+        }
         if let Some(file) = &mut self.commit_file {
             file.tick(replica.commit_to_record(), now);
         }

@@ -56,6 +56,11 @@ impl Replica {
         self.cx.membership().voters().count() > 2
     }
 
+    /// Whether the host should release the log's lease. A lapse would only make a sole voter wait for members that it has removed.
+    pub fn is_sole_voter(&self) -> bool {
+        self.cx.is_voter() && self.cx.membership().voters().count() == 1
+    }
+
     /// Asks the log to sync now, for a host that waits to take a snapshot of the state.
     pub fn sync_log(&mut self) {
         self.reconcile();

@@ -191,8 +191,11 @@ pub fn a_witness_halts_beyond_the_terms_that_the_leader_remembers() {
         if tidemark_mutant::ENABLED {
             let _activation = tidemark_mutant::activate(Some(Mutant::TrustForgottenTerms));
             // With some seeds, the rows show the fork too.
-            let loss = (0..8).find_map(|seed| witness_returns_after(A_WHILE, 1030, seed).err());
-            assert_eq!(loss.map(|it| it.promise), Some(Promise::Durability));
+            let run = |seed| Some((seed, witness_returns_after(A_WHILE, 1030, seed).err()?));
+            let (seed, loss) = (0..8).find_map(run).expect("the mutant loses a write");
+            assert_eq!(loss.promise, Promise::Durability);
+            let _sound = tidemark_mutant::activate(None);
+            witness_returns_after(A_WHILE, 1030, seed).unwrap();
             CAUGHT.with_borrow_mut(|caught| caught.push(Mutant::TrustForgottenTerms));
         }
     });
