@@ -69,7 +69,9 @@ fn shrink_twice(world: &mut World, second_removal: SecondRemoval) -> Checked {
 
     append_only_to(world, late);
     world.isolate_only(&[first_out]);
-    world.until("the late one has the whole log", |it| it.last(late) == it.last(leader))?;
+    if world.plan.has_old_protocol {
+        world.until("the late one has the whole log", |it| it.last(late) == it.last(leader))?;
+    }
     world.run_for(2 * TICK)?;
 
     world.isolate_only(&[leader, loyal]);
@@ -88,6 +90,7 @@ fn without_statuses() -> Plan {
 #[test]
 fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
     let scenario: Scenario = |world| shrink_twice(world, SecondRemoval::AfterTheElection);
+    heals(&Plan::plain(Strict, 5), scenario);
     let plan = without_statuses();
     heals(&plan, scenario);
     breaks(Promise::Majority, Mutant::ChangeBeforeCommit, &plan, scenario);
@@ -96,7 +99,9 @@ fn a_new_leader_changes_no_membership_before_it_has_committed_in_its_term() {
 #[test]
 pub fn a_voter_that_holds_two_changes_does_not_campaign_among_the_voters_from_before_both() {
     let scenario: Scenario = |world| shrink_twice(world, SecondRemoval::BeforeTheRestart);
-    heals(&without_statuses(), scenario);
+    for plan in [Plan::plain(Strict, 5), Plan::plain(Relaxed, 5), without_statuses()] {
+        heals(&plan, scenario);
+    }
     // A strict leader recalls its commit index after the restart, and passes it on.
     let plan = Plan { mode: Relaxed, ..without_statuses() };
     heals(&plan, scenario);

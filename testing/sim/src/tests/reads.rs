@@ -161,6 +161,7 @@ pub fn a_follower_that_missed_two_new_voters_does_not_count_a_majority_of_three(
         deafen(world, [old, follower], |_| false);
         world.run_for(5 * TICK)
     };
+    heals(&Plan::plain(Strict, 3), scenario);
     // Otherwise a follower that hears no statuses is given no commit index at all.
     let plan = Plan { has_old_protocol: true, ..Plan::plain(Strict, 3) };
     heals(&plan, scenario);

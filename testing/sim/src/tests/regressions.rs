@@ -200,8 +200,7 @@ fn a_relaxed_log_keeps_what_no_majority_has_synced() {
 
 #[test]
 fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
-    // Otherwise the leader takes no acknowledgement from a process that has not answered it.
-    heals(&Plan { has_old_protocol: true, ..Plan::plain(Strict, 3) }, |world| {
+    let scenario: Scenario = |world| {
         let [leader, seat, _] = world.leader_first();
         world.hang_states(&[seat], LONG)?;
         world.restart(&[seat], Stop::Kill, &[DiskFault::Unmounted])?;
@@ -217,11 +216,17 @@ fn a_disk_that_is_back_and_leads_dismisses_its_own_stand_in() {
             (from, to) == (seat, leader) && pledge(message) == Pledge::Nothing
         });
         world.hang_states(&[seat], 0)?;
-        world.until("it is up to date", |it| it.last(seat) == it.last(leader))?;
+        // In the present protocol, the leader takes no acknowledgement from a process that has not answered it.
+        if world.plan.has_old_protocol {
+            world.until("it is up to date", |it| it.last(seat) == it.last(leader))?;
+        }
         assert_eq!(world.node(leader).identity().membership.members.len(), 4);
         world.isolate(&[leader]);
         world.run_for(A_WHILE)
-    });
+    };
+    for has_old_protocol in [false, true] {
+        heals(&Plan { has_old_protocol, ..Plan::plain(Strict, 3) }, scenario);
+    }
 }
 
 #[test]
