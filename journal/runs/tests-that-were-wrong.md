@@ -1137,3 +1137,8 @@ A whole submission failed CI because a scan over 40,000 tombstones once took und
 
 A second reader found the first two weaker, since they no longer cancelled a delete or a count. They now do that too, and accept an early end of it, and the store's test charges a compare as well.
 That reader also widened the margins of the fleet's test and of `a_dark_site_that_starts_*`, and judged the five others on the list safe. `assert_undisturbed` still fails if a node stands still for an election timeout, which is also the sign of the bug that it looks for.
+
+## An entry that was given up before it was written
+
+In seed 60750, a relaxed leader proposed an entry and gave it up 5 µs later, since three of its voters were in doubt. The other four wrote it, and committed it among themselves. The leader's append still reached its disk just before the cut did, so the check of survivors said that a sound disk had dropped a committed entry.
+That leader had never acknowledged the entry. The check now passes over a copy whose cut was submitted before it was written, until it is appended again. A copy that was written first counts as before.

@@ -46,11 +46,13 @@ pub struct Record {
     written: Vec<DiskId>,
     /// The disks on which it was ever synced and covered by the ack mark.
     durable: Vec<DiskId>,
+    /// The disks whose nodes gave it up before it was written, and so before they could acknowledge it.
+    withdrawn: Vec<DiskId>,
 }
 
 impl Record {
     pub fn was_synced_on(&self, disk: DiskId) -> bool {
-        self.durable.contains(&disk)
+        self.durable.contains(&disk) && !self.withdrawn.contains(&disk)
     }
 }
 
@@ -101,6 +103,7 @@ impl History {
             author: None,
             written: Vec::new(),
             durable: Vec::new(),
+            withdrawn: Vec::new(),
         };
         Self {
             mode,
@@ -229,6 +232,7 @@ impl History {
             author: None,
             written: Vec::new(),
             durable: Vec::new(),
+            withdrawn: Vec::new(),
         };
         self.records.insert(position, record);
         Ok(())
@@ -248,6 +252,23 @@ impl History {
     pub fn note_durable(&mut self, disk: DiskId, last: Position) {
         self.note_written(disk, last);
         self.add_holder(disk, last, |record| &mut record.durable);
+    }
+
+    /// The node cuts its log, which ends at `last`. An append that is under way still passes over the disk.
+    pub fn note_withdrawn(&mut self, disk: DiskId, mut last: Position, from: Index) {
+        while let Some(record) = self.records.get_mut(&last)
+            && last.index >= from
+            && !record.written.contains(&disk)
+        {
+            record.withdrawn.push(disk);
+            last = record.parent;
+        }
+    }
+
+    pub fn note_appended(&mut self, disk: DiskId, position: Position) {
+        if let Some(record) = self.records.get_mut(&position) {
+            record.withdrawn.retain(|it| *it != disk);
+        }
     }
 
     /// Adds the disk to one list of the entry at `last`, and of each ancestor that lacks it.

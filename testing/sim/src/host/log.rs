@@ -57,12 +57,13 @@ impl World {
     /// Tells the checks of an operation, and submits it to the log.
     pub fn submit(&mut self, process: &mut Process, op: Op, expected: Ticket) -> Checked {
         let machine = process.machine;
-        let mut outcome = None;
+        let (disk, mut outcome) = (process.core.replica().identity().disk, None);
         match &op {
             Op::Append(entries) => {
                 for entry in entries {
                     self.note_entry(process, entry)?;
                     process.last = entry.position();
+                    self.history.for_machine(machine, |it| it.note_appended(disk, process.last));
                     if entry.kind == Kind::Membership as u8 {
                         check_proposer(process, entry.position())?;
                         self.coverage.hit(machine, CoverageMark::MembershipAppended);
@@ -74,6 +75,8 @@ impl World {
             Op::TruncateSuffix { from } => {
                 note!("truncates its log from {from} on; it ended at {}", At(process.last));
                 self.machines[machine].fork.take_if(|fork| *fork >= *from);
+                self.history
+                    .for_machine(machine, |it| it.note_withdrawn(disk, process.last, *from));
                 process.last =
                     self.history.for_machine(machine, |it| it.ancestor(process.last, *from - 1));
                 self.history.note_cut(machine, *from);

@@ -86,3 +86,18 @@ fn an_entry_below_the_tidemark_or_durable_on_a_majority_is_never_lost() {
     history.note_durable(DiskId(1), at(1, 1));
     assert_eq!(lose_it(&mut history), Some(Promise::Durability));
 }
+
+#[test]
+fn a_synced_copy_is_owed_unless_its_cut_preceded_its_write() {
+    let mut history = history_of_three(Relaxed);
+    append_empty(&mut history, at(0, 0), at(1, 1), &[]);
+    let disks @ [written_first, _, appended_again] = [0, 1, 2].map(DiskId);
+    history.note_written(written_first, at(1, 1));
+    for disk in disks {
+        history.note_withdrawn(disk, at(1, 1), Index(1));
+        history.note_durable(disk, at(1, 1));
+    }
+    history.note_appended(appended_again, at(1, 1));
+    let record = history.record(at(1, 1)).unwrap();
+    assert_eq!(disks.map(|it| record.was_synced_on(it)), [true, false, true]);
+}
