@@ -18,14 +18,18 @@ pub(crate) fn sweep(archive: &Archive, manifest: &Manifest) -> Result<(), Archiv
     sweep_bases(archive, manifest)
 }
 
-/// Folders are in the order of their runs, so it stops at the first that is wholly alive. A month has millions of runs.
+/// Folders are in the order of their runs, so it stops at the first after the oldest live run that is wholly alive. A month has
+/// millions of runs. An earlier folder may have a new run that was meant for an archive under the mount point.
 fn sweep_runs(archive: &Archive, manifest: &Manifest) -> Result<(), ArchiveError> {
+    let oldest = manifest.spans.first().map(|it| it.first.max(manifest.pruned_through + 1));
+    let mut has_met_oldest = false;
     for folder in archive.bucket.folders(RUNS)? {
         let runs = archive.bucket.names(&folder)?.into_iter();
-        let runs = runs.filter_map(|name| Some((*format::span_of(&name)?.0.end(), name)));
+        let runs = runs.filter_map(|name| Some((format::span_of(&name)?.0, name)));
         let (dead, alive): (Vec<_>, Vec<_>) =
-            runs.partition(|(last, _)| manifest.is_dead_span(*last));
-        if dead.is_empty() && !alive.is_empty() {
+            runs.partition(|(it, _)| manifest.is_dead_span(*it.end()));
+        has_met_oldest |= alive.iter().any(|(it, _)| Some(*it.start()) <= oldest);
+        if has_met_oldest && dead.is_empty() && !alive.is_empty() {
             break;
         }
         archive.bucket.delete(dead.into_iter().map(|(_, name)| name).collect())?;

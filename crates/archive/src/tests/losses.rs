@@ -273,6 +273,20 @@ fn a_sweep_goes_on_beside_a_base_whose_list_is_lost_and_spares_what_that_may_nam
 }
 
 #[test]
+fn a_stray_run_in_the_first_folder_does_not_end_the_sweep() {
+    let dir = tempfile::tempdir().unwrap();
+    let (archive, id) = (open(dir.path()), "0".repeat(64));
+    let [stray, dead] =
+        ["runs/0000000000/900-901", "runs/0000000001/5-6"].map(|it| format!("{it}-{id}"));
+    for name in [&stray, &dead] {
+        archive.bucket.put(name, Bytes::new()).unwrap();
+    }
+    crate::sweep::sweep(&archive, &Manifest { pruned_through: Index(100), ..Manifest::default() })
+        .unwrap();
+    assert_eq!(files_in(dir.path()), [dir.path().join(stray)]);
+}
+
+#[test]
 fn a_copy_that_has_only_an_old_manifest_restores_all_of_its_runs() {
     let mut ledger = Growing::new();
     (0..3).for_each(|_| _ = ledger.write_to(&ledger.path(), Purpose::Continuous));

@@ -166,6 +166,11 @@ mod tests {
                     under_way.push_back((now + delay_millis, request));
                 }
             }
+            assert!(
+                marks.len() as u64 <= 5000 / INTERVAL_MILLIS + 2,
+                "seed {seed}: {}",
+                marks.len()
+            );
             for (at, index) in writes {
                 let mark = marks.iter().find(|it| it.through >= index.0).unwrap();
                 assert!((at..at + 100).contains(&mark.millis), "seed {seed}: {at} has {mark:?}");

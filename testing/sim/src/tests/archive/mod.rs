@@ -23,6 +23,7 @@ const HEALING_MILLIS: u64 = 3 * KEEP_MILLIS;
 const RESTING_MILLIS: u64 = 120_000;
 /// A relaxed cluster's tidemark trails by up to so many entries.
 const UNSYNCED_MAX: usize = 12;
+const SKEW_MILLIS: i64 = 100_000;
 const YEAR_MILLIS: i64 = 365 * 24 * 3_600_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +83,8 @@ fn swap_mount(world: &mut World, victim: usize) {
             world.stores.len() - 1
         }
     };
+    let it = &mut world.processes[victim];
+    it.is_misled |= it.mount != SHARED && world.stores[it.mount].newest().is_some();
 }
 
 fn make_trouble(world: &mut World, members: u64, trouble: Trouble) {
@@ -106,7 +109,7 @@ fn make_trouble(world: &mut World, members: u64, trouble: Trouble) {
             let is_other_wrong = |(at, it): (usize, &Process)| at != victim && it.clock_ahead != 0;
             if !world.processes.iter().enumerate().any(is_other_wrong) {
                 world.processes[victim].clock_ahead =
-                    [YEAR_MILLIS, -YEAR_MILLIS, 100_000, -100_000][world.rng.usize(..4)];
+                    [YEAR_MILLIS, -YEAR_MILLIS, SKEW_MILLIS, -SKEW_MILLIS][world.rng.usize(..4)];
             }
         }
         (Trouble::Clocks | Trouble::SharedUrl, _) => {}
@@ -162,9 +165,6 @@ fn run(seed: u64, mutant: Option<Mutant>) -> Result<World, String> {
         if world.rng.u8(..200) == 0 {
             make_trouble(world, members, trouble);
         }
-        for it in world.processes.iter_mut().filter(|it| it.bandwidth != WIDE_LINK) {
-            it.sound_since = it.sound_since.max(world.now);
-        }
         if (world.delay_millis, world.fault_percent) != (50, 0) {
             world
                 .processes
@@ -182,13 +182,21 @@ fn run(seed: u64, mutant: Option<Mutant>) -> Result<World, String> {
         // A backup that has failed would have exited.
         it.has_ended |= it.member == 0;
     }
+    // To such a member the true archive looks like a leftover, and its alarm asks for a restart.
+    for at in 0..world.processes.len() {
+        if world.processes[at].is_misled {
+            world.restart(at);
+        }
+    }
     if world.clusters[0].lacks_value_since.take().is_some() {
         (0..2).for_each(|_| world.commit(0));
     }
     if seed / 4 % 2 == 1 && world.clusters.len() == 1 {
         check_comes_to_rest(&mut world)?;
     }
-    run_for(&mut world, HEALING_MILLIS, |_| {})?;
+    // A base that is dated ahead grows old that much later.
+    let late_millis = if trouble == Trouble::Clocks { SKEW_MILLIS as u64 } else { 0 };
+    run_for(&mut world, HEALING_MILLIS + late_millis, |_| {})?;
     check_has_healed(&world).map(|()| world)
 }
 

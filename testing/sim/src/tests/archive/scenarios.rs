@@ -12,6 +12,9 @@ pub fn notice(mutant: Mutant) -> Option<bool> {
         Mutant::ForgetOwnHistory => clone_outlasts_the_original,
         Mutant::BelieveManifest => last_run_is_lost,
         Mutant::PruneLastGoodCopy => value_is_lost,
+        Mutant::GiveUpOnEntriesAlone => short_log_returns_first,
+        Mutant::AddBaseWithoutBasing => backup_outsleeps_its_basing,
+        Mutant::PruneByOneClock => writers_clock_jumps,
         _ => return None,
     };
     let _activation = activate(Some(mutant));
@@ -207,4 +210,46 @@ fn a_backup_whose_archive_has_vanished_begins_no_other() {
     world.processes[3].mount = 1;
     run_for(&mut world, 2 * KEEP_MILLIS, |_| {}).unwrap();
     assert!(world.processes[3].archiver.has_vanished() && world.stores[1].newest().is_none());
+}
+
+fn short_log_returns_first(seed: u64) -> Result<(), String> {
+    let mut world = busy_cluster(seed, 3)?;
+    world.processes.iter_mut().for_each(|it| it.cut_off_until = 43_000);
+    (world.processes[1].cut_off_until, world.processes[1].retained_entries) = (40_000, 100);
+    run_for(&mut world, 50_000, |_| {})?;
+    (world.gaps == 0).then_some(()).ok_or_else(|| "a gap was not needed".to_owned())
+}
+
+/// A sweep that has read the manifest in between may still delete that base's objects.
+fn backup_outsleeps_its_basing(seed: u64) -> Result<(), String> {
+    let mut world = World::new(seed);
+    world.keep_millis = 100 * KEEP_MILLIS;
+    add_cluster(&mut world, new_cluster(1), 1);
+    run_for(&mut world, 5000, |_| {})?;
+    world.add_process(0, 0, 100_000);
+    while !world.processes[1].archiver.is_taking_base() {
+        run_for(&mut world, 25, |_| {})?;
+    }
+    let born = world.store().newest().and_then(|it| it.basing).ok_or("there is no basing")?.born;
+    world.processes[1].paused_until = world.now + KEEP_MILLIS;
+    world.add_process(0, 0, 100_000);
+    run_for(&mut world, 2 * KEEP_MILLIS, |_| {})?;
+    let is_added = world.store().added_bases.iter().any(|it| it.born() == born);
+    (!is_added).then_some(()).ok_or_else(|| "it was added without its basing".to_owned())
+}
+
+/// The world itself requires that nothing recent is pruned.
+fn writers_clock_jumps(seed: u64) -> Result<(), String> {
+    let mut world = busy_cluster(seed, 3)?;
+    run_for(&mut world, KEEP_MILLIS, |_| {})?;
+    let writer = world.store().newest().ok_or("there is no archive")?.writer;
+    world.processes[writer as usize - 1].clock_ahead = super::YEAR_MILLIS;
+    run_for(&mut world, KEEP_MILLIS, |_| {})
+}
+
+#[test]
+fn a_short_log_a_lapsed_basing_and_a_jump_of_the_writers_clock_lose_nothing() {
+    for scenario in [short_log_returns_first, backup_outsleeps_its_basing, writers_clock_jumps] {
+        (0..10).try_for_each(scenario).unwrap();
+    }
 }

@@ -45,9 +45,8 @@ pub struct Store {
     pub capacity: Option<usize>,
     /// The files that have rotted, and that nobody has read since.
     rotten: BTreeSet<ObjectId>,
-    /// The objects that it has lost through no fault of an archiver's, and when that was last noticeable.
-    destroyed: BTreeSet<ObjectId>,
-    pub harmed_at: Option<u64>,
+    /// The objects that it has lost through no fault of an archiver's, and when that became noticeable.
+    destroyed: BTreeMap<ObjectId, (Object, u64)>,
 }
 
 impl Store {
@@ -84,9 +83,15 @@ impl Store {
     }
 
     pub fn destroy(&mut self, id: ObjectId, now: u64) {
-        self.objects.remove(&id);
-        self.destroyed.insert(id);
-        self.harmed_at = Some(now);
+        self.destroyed.extend(self.objects.remove(&id).map(|it| (id, (it, now))));
+    }
+
+    /// As it would be if nothing had been destroyed after this time.
+    pub fn unharmed_since(&self, time: u64) -> Self {
+        let mut store = self.clone();
+        let recent = self.destroyed.iter().filter(|(_, (_, at))| *at >= time);
+        store.objects.extend(recent.map(|(id, (object, _))| (*id, object.clone())));
+        store
     }
 
     /// The file that a new base takes over from this one. It reads them all, and so finds those that have rotted.
@@ -210,7 +215,7 @@ impl Store {
         for base in &manifest.bases {
             let (mut index, mut hash) = match self.open(base) {
                 Ok((hash, _)) => (base.index, hash),
-                Err(id) if self.destroyed.contains(&id) => continue,
+                Err(id) if self.destroyed.contains_key(&id) => continue,
                 Err(_) => return Err(format!("the base of {} is not whole", base.index)),
             };
             check(hash)?;
@@ -223,7 +228,7 @@ impl Store {
                             ));
                         }
                     }
-                    None if self.destroyed.contains(&span.object) => {}
+                    None if self.destroyed.contains_key(&span.object) => {}
                     _ => return Err(format!("the entries after {index} are missing")),
                 }
                 (index, hash) = (span.last.index, span.last.hash);

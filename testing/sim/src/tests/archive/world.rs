@@ -52,6 +52,8 @@ pub struct Process {
     pub has_ended: bool,
     /// The store that its URL leads to.
     pub mount: usize,
+    /// Whether it has had reason to take another store for the true one.
+    pub is_misled: bool,
     pub clock_ahead: i64,
     /// In bytes a millisecond.
     pub bandwidth: u64,
@@ -150,6 +152,7 @@ impl World {
             sound_since: self.now,
             has_ended: false,
             mount: SHARED,
+            is_misled: false,
             clock_ahead: 0,
             bandwidth: WIDE_LINK,
             link_free_at: 0,
@@ -161,7 +164,7 @@ impl World {
     /// The requests that it has sent may still arrive.
     pub fn restart(&mut self, process: usize) {
         let it = &mut self.processes[process];
-        it.life = self.rng.u64(..);
+        (it.life, it.is_misled) = (self.rng.u64(..), it.mount != SHARED);
         (it.archiver, it.sound_since) = (
             archiver(it.member, it.life, it.archiver.trail().clone(), self.keep_millis),
             it.sound_since.max(self.now),
@@ -460,12 +463,12 @@ impl World {
     }
 
     fn check_change(&mut self, before: &Manifest, after: &Manifest) -> Result<(), String> {
-        let is_pruned = before.bases.iter().any(|it| !after.bases.contains(it));
+        let first_entry = |it: &Manifest| it.spans.first().map(|it| it.first);
+        let is_pruned = before.bases.iter().any(|it| !after.bases.contains(it))
+            || (before.pruned_through, first_entry(before))
+                != (after.pruned_through, first_entry(after));
         // Backups alone are pruned by their own setting.
-        if is_pruned
-            && before.has_runs()
-            && self.store().harmed_at.is_none_or(|at| at + UNNOTICED_MILLIS < self.now)
-        {
+        if is_pruned && before.has_runs() {
             self.check_retention(before, after)?;
         }
         if let (Some(next), None) = (before.next, after.next) {
@@ -477,7 +480,10 @@ impl World {
 
     /// Whatever could be restored, and is not yet old by the true time, still can. If it could with all values, it still can so.
     fn check_retention(&self, before: &Manifest, after: &Manifest) -> Result<(), String> {
-        let kept = self.store().restorable(after);
+        let kept = self
+            .store()
+            .unharmed_since(self.now.saturating_sub(UNNOTICED_MILLIS))
+            .restorable(after);
         for (index, (hash, is_whole)) in self.store().restorable(before) {
             let is_recent =
                 self.entries.get(&hash).is_some_and(|it| it.committed_at + KEEP_MILLIS > self.now);
