@@ -20,3 +20,7 @@ Waiting for room inside the append would not do: it holds up openraft's core, wh
 **Fix** They are refused only after an open has spent a ballast. A log takes one only on a volume of four times its size, and otherwise works as the last release did.
 
 **Tests** `disk_that_cannot_spare_the_ballast_takes_entries_without_one`, and the cases `shared-log-takes-no-entry-*`.
+
+## The logs' spare segments raced for the freed room
+
+`full_disk_is_freed_although_quiet_groups_fill_the_oldest_segments` failed in five of 16 runs on a busy machine. Both logs reserved their spare segments as they opened, before they were told that space was short, and the vote log was never told. Both now begin short of space, and delete their free files first.

@@ -41,6 +41,8 @@ pub(crate) enum Supply {
 pub(crate) struct Room {
     pub ballast: Supply,
     pub host_is_short: bool,
+    /// Up to this count of its bytes, the stream writes into the segment that the open has given it.
+    pub given_until: u64,
     /// The size of all summaries up to which the ballast need not grow.
     pub summary_bytes: u64,
 }
@@ -75,11 +77,12 @@ impl<'a> Ballast<'a> {
         Self { disk, dir, files: [stream, votes, spare], margin_bytes }
     }
 
-    /// Whether the disk is too full for an open. If so, this frees the spare file.
+    /// Whether the disk is too full for an open, or has been since the ballast was last whole. If so, this frees the spare file.
     pub fn begin_open(&self) -> bool {
         let (spare, len_min) = &self.files[2];
         let has_any = self.files.iter().any(|(path, _)| self.len_of(path) > 0);
-        let is_full = has_any && !self.leaves_room(self.len_of(spare).saturating_sub(*len_min));
+        let is_full = self.disk.stat(&self.spent()).is_ok()
+            || (has_any && !self.leaves_room(self.len_of(spare).saturating_sub(*len_min)));
         if is_full {
             _ = self.disk.remove_file(spare);
             _ = self.disk.open(&self.spent(), OpenMode::Create);
@@ -87,17 +90,14 @@ impl<'a> Ballast<'a> {
         is_full
     }
 
-    /// Whether an open has given it up, and it has not come back since.
-    pub fn is_spent(&self) -> bool {
-        self.disk.stat(&self.spent()).is_ok()
-    }
-
     fn spent(&self) -> PathBuf {
         self.dir.join("spent.ballast")
     }
 
-    pub fn give_to_stream(&self, log: &mut Found) {
+    /// Returns how many bytes of records that holds, apart from their padding.
+    pub fn give_to_stream(&self, log: &mut Found) -> u64 {
         self.give(&self.files[0].0, log);
+        self.len_of(&self.files[0].0).min(self.files[0].1) / 8 * 7
     }
 
     pub fn give_to_votes(&self, log: &mut Found) {
@@ -105,6 +105,8 @@ impl<'a> Ballast<'a> {
     }
 
     fn give(&self, path: &Path, log: &mut Found) {
+        // Its spare segments would otherwise take the room that has just been freed.
+        log.begin_short_of_space();
         if self.len_of(path) > 0 {
             log.donate_file(path.to_owned());
         }
@@ -118,7 +120,8 @@ impl<'a> Ballast<'a> {
         let missing = self.files.iter().map(|(path, len)| len.saturating_sub(self.len_of(path)));
         let missing: u64 = missing.sum();
         let has_room = match supply {
-            Supply::Spent => self.leaves_room(missing),
+            // With only the margin left, the next open would spend it again.
+            Supply::Spent => self.leaves_room(missing + self.margin_bytes),
             _ if missing == 0 => true,
             _ => {
                 let to_spare = (DISK_FACTOR * whole).saturating_sub(log_bytes + whole - missing);

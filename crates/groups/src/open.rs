@@ -198,11 +198,9 @@ impl Found {
     pub(crate) fn recover(self) -> Result<Opened> {
         let Self { copied, disk, config, stream, votes, mut findings, lock, .. } = self;
         let ballast = Ballast::of(&*disk, &config);
-        let is_full = ballast.begin_open();
+        let is_spent = ballast.begin_open();
         let mut stream = found_or_new(stream, &disk, config.of_stream())?;
-        if is_full {
-            ballast.give_to_stream(&mut stream);
-        }
+        let given_bytes = if is_spent { ballast.give_to_stream(&mut stream) } else { 0 };
         let session = votes.iter().fold(stream.meta.term, |term, it| term.max(it.meta.term)).0 + 1;
         match copied {
             Some(Copied::OtherFiles) => findings.other_files_in = session,
@@ -214,7 +212,7 @@ impl Found {
         let stream_log =
             stream.accept(findings.encode(session), listen(&listener, progress.clone()))?;
         let mut votes = found_or_new(votes, &disk, config.of_votes())?;
-        if is_full {
+        if is_spent {
             ballast.give_to_votes(&mut votes);
         }
         let (has_headers, is_old) = (has_every_header(&votes), votes.copied.is_some());
@@ -243,9 +241,9 @@ impl Found {
         }
 
         let mut state = State::new(&config, states, stream, Votes::new(votes_log.handle()));
-        if is_full || ballast.is_spent() {
+        if is_spent {
             state.room.ballast = Supply::Spent;
-            stream_log.set_short_of_space(true);
+            state.room.given_until = bytes + given_bytes;
         }
         state.votes.copy_all(&state.groups)?;
         if findings.pending_loss.take().is_some() {

@@ -104,6 +104,7 @@ impl Shared {
         own.summary_bytes = room.summary_bytes;
         if std::mem::replace(&mut own.ballast, room.ballast) != room.ballast {
             self.stream.set_short_of_space(own.is_short());
+            self.votes.set_short_of_space(false);
         }
     }
 
@@ -114,10 +115,10 @@ impl Shared {
             return true;
         }
         let summary_bytes = state.summary_bytes();
+        let reserved = state.room.given_until.saturating_sub(state.stream.bytes);
         drop(state);
         let bytes: u64 = cargo.iter().map(|it| u64::from(it.extent.bytes)).sum();
-        let stats = self.stream.stats();
-        let (bytes, reserved) = (bytes + bytes / 4, stats.reserved_bytes + stats.recycled_bytes);
+        let bytes = bytes + bytes / 4;
         Ballast::of(&*self.disk, &self.config).leaves_room_for_a_trim(
             bytes,
             reserved,

@@ -170,3 +170,25 @@ fn disk_that_cannot_spare_the_ballast_takes_entries_without_one() {
         group.durable(append(&group, 1, 10)).wait().unwrap();
     }
 }
+
+/// A known issue: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a full disk blocks the trim")]
+fn log_without_a_ballast_can_trim_on_a_full_disk() {
+    let (disk, mut config) = (machine(1), config(1024 * KIB));
+    config.log.full_disk_wait = Duration::ZERO;
+    disk.set_capacity(Some(8 << 20));
+    let log = open_with(&disk, config.clone()).unwrap();
+    let busy = group(&log, 1);
+    let next = || vec![entry(1, busy.last().index.0 + 1, 1, 64 << 10)];
+    while busy.append(next()).and_then(|it| busy.durable(it).wait()).is_ok() {}
+    drop((log, busy));
+    // Another program takes whatever the open gives back.
+    disk.set_capacity(Some(0));
+    let trim = || {
+        let log = open_with(&disk, config)?;
+        log.examine_group(1)?.open(Meta::default())?.truncate_prefix(Index(u64::MAX))?;
+        log.tidy()
+    };
+    trim().expect("a full disk blocks the trim");
+}

@@ -110,6 +110,7 @@ pub(super) struct RepairPlan {
     pub staged_tail: Option<StagedTail>,
     /// A file that the host gives up for the next segment.
     pub donated: Option<std::path::PathBuf>,
+    pub is_short_of_space: bool,
     /// It runs from the last process, or else from the examination.
     pub lease: Lease,
 }
@@ -205,6 +206,7 @@ impl Found {
             remembered_epoch,
             staged_tail: None,
             donated: None,
+            is_short_of_space: false,
         };
         Ok(Self {
             fresh: false,
@@ -249,6 +251,7 @@ impl Found {
             remembered_epoch: 0,
             staged_tail: None,
             donated: None,
+            is_short_of_space: false,
         };
         let (meta, terms) = Default::default();
         Self {
@@ -301,6 +304,11 @@ impl Found {
     /// that much can be appended even on a full disk. It must be on the log's file system.
     pub fn donate_file(&mut self, path: std::path::PathBuf) {
         self.plan.donated = Some(path);
+    }
+
+    /// Has the log begin [short of space](crate::Handle::set_short_of_space). Otherwise it reserves its spare segments at once.
+    pub fn begin_short_of_space(&mut self) {
+        self.plan.is_short_of_space = true;
     }
 
     /// Has the log [hold a lease](crate::Handle::hold_lease) that goes on from its last process. The open fails if that has

@@ -57,6 +57,7 @@ impl RepairPlan {
             remembered_epoch,
             staged_tail,
             donated,
+            is_short_of_space,
             mut lease,
         } = self;
         let dir = &config.dir;
@@ -140,11 +141,15 @@ impl RepairPlan {
         give_back_unused_space(&*disk, &config, &survey.list)?;
 
         let numbers = survey.list.numbers().collect();
+        if is_short_of_space {
+            delete_free_files(&*disk, dir, &numbers)?;
+        }
         let allocator = allocator(&*disk, &config, survey.list_files, cuts, numbers, donated)?;
         let mark_copy = MarkCopy::open(&*disk, &config)?;
         let contents = (Catalog::new(survey.list), Ballot::of(&record.meta));
         let engine =
             Engine::new(disk, config, contents, allocator, (runtime, lease), mark_copy, listener);
+        engine.shortage.set_host_needs_space(is_short_of_space);
         Ok((engine, Writer::new(meta_files, record), lock))
     }
 }
@@ -177,6 +182,18 @@ fn write_indexes(disk: &dyn Disk, dir: &Path, survey: &Survey) -> Result<()> {
         unless_shortage(written.context("write", &path))?;
     }
     Ok(())
+}
+
+/// Deletes the segments' files that are not `listed`. As spares they would keep their space.
+fn delete_free_files(disk: &dyn Disk, dir: &Path, listed: &BTreeSet<u64>) -> Result<()> {
+    for name in disk.list(dir).context("list", dir)? {
+        if layout::segment_number(&name).is_some_and(|number| !listed.contains(&number)) {
+            // One that stays is only free for later.
+            _ = disk.remove_file(&dir.join(name));
+        }
+    }
+    // Their numbers are used again.
+    disk.sync_dir(dir).context("sync", dir)
 }
 
 /// An allocator that knows every file outside the list as free.
