@@ -115,6 +115,13 @@ pub(super) struct RepairPlan {
     pub lease: Lease,
 }
 
+fn read_meta(disk: &Arc<dyn Disk>, dir: &std::path::Path) -> Result<(MirroredFile, MetaRecord)> {
+    let names = (layout::META, meta::MAGIC);
+    let (files, record) =
+        MirroredFile::read(disk, dir, names, Access::Recover, MetaRecord::decode)?;
+    Ok((files, record.ok_or_else(|| Error::MetaLost { dir: dir.to_owned() })?))
+}
+
 impl Found {
     pub(crate) fn examine(disk: Arc<dyn Disk>, config: Config) -> Result<Self> {
         config.validate()?;
@@ -135,10 +142,7 @@ impl Found {
             };
         }
 
-        let files = (layout::META, meta::MAGIC);
-        let (mut meta_files, record) =
-            MirroredFile::read(&disk, dir, files, Access::Recover, MetaRecord::decode)?;
-        let record = record.ok_or_else(|| Error::MetaLost { dir: dir.clone() })?;
+        let (mut meta_files, record) = read_meta(&disk, dir)?;
         let mut survey = Survey::take_for_recovery(&disk, dir, &record)?;
 
         let runtime = RuntimeCopy::read(&*disk, &config.runtime_dir, record.log_id);

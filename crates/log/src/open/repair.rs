@@ -141,9 +141,7 @@ impl RepairPlan {
         give_back_unused_space(&*disk, &config, &survey.list)?;
 
         let numbers = survey.list.numbers().collect();
-        if is_short_of_space {
-            delete_free_files(&*disk, dir, &numbers)?;
-        }
+        is_short_of_space.then(|| delete_free_files(&*disk, dir, &numbers)).transpose()?;
         let allocator = allocator(&*disk, &config, survey.list_files, cuts, numbers, donated)?;
         let mark_copy = MarkCopy::open(&*disk, &config)?;
         let contents = (Catalog::new(survey.list), Ballot::of(&record.meta));
