@@ -10,4 +10,4 @@
 
 **Tests** The three cases of `renewed_leases.py`, `an_original_whose_starts_are_killed_counts_as_rebooted` and `an_original_that_is_restarted_as_it_wakes_counts_as_rebooted`.
 
-**Cost** None. The same tester showed that a sole voter's log lapsed without need, and that a node which waited for room said that it was starting again. A sole voter's log now holds no lease, and a full or hung disk is named first.
+**Cost** None. The same tester showed that a sole voter's log lapsed without need, and that a node which waited for room said that it was starting again. A sole voter now releases its log's lease, and a full or hung disk is named first.
