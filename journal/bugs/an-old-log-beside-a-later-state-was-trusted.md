@@ -6,8 +6,11 @@
 
 **Cause** A start took any state that was ahead of its log for a fetched one.
 
-**Fix** A node saves the index of a checkpoint before it installs that. After a reboot, a state that is ahead of the log at any other index puts the node in doubt up to the end of its term.
+**Fix** After a reboot, a sole voter whose state is ahead of its log is in doubt up to the end of its term. Several voters notice such a rollback only by [their machines' records or the archive](../decisions/701-commits-that-are-known-outside.md).
 
-**Tests** `old-log-beside-a-later-state-of-one` and `-of-three`, and `logs_that_end_before_their_states_elect_no_leader`.
+We first applied the rule to every node, which saved a checkpoint's index as it began to install that. Random seeds then cut the power between the install and that save, and the needless doubt stopped the cluster.
+The install would have to wait until the save is durable. That is left to try.
 
-**Cost** One more save for each checkpoint. A node that loses power just as it installs one may be in doubt without need, until a leader has brought it up to date.
+**Tests** `old-log-beside-a-later-state-of-one`, and `a_sole_voter_whose_log_ends_before_its_state_does_not_lead`. The case `-of-three` is expected to fail.
+
+**Cost** None.

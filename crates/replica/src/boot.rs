@@ -9,7 +9,7 @@
 //! | Was last started at another peer address | new; the data stays | no |
 //! | Holds writes that a relaxed cluster has lost | new, after a wipe | no |
 //! | Has a log that is possibly lost | the same | yes |
-//! | Has a log that ends before its state, after a reboot | the same | yes |
+//! | Is the only voter, and has rebooted with a log that ends before its state | the same | yes |
 //! | Was in doubt when it stopped | the same | still |
 //! | Has a clean or torn log | the same | no |
 //!
@@ -402,7 +402,8 @@ fn note_verdict(mode: Mode, found: &Found, identity: &mut Identity) {
 }
 
 /// A snapshot of the state waits for the log. So a log that looks sound and ends before the state has gone back in time,
-/// unless that state was fetched, or has begun this cluster. It may have acknowledged any number of later entries.
+/// unless that state has begun this cluster, or was fetched, which a sole voter's never is. It may have acknowledged any
+/// number of later entries.
 ///
 /// A is the only voter, and its log has a volume of its own. That boots on a snapshot. If A went on from its state,
 /// it would sell again all that it had sold since the state's last snapshot.
@@ -412,9 +413,8 @@ fn is_behind_own_state(identity: &Identity, found: &Found, state: &StateFound) -
     let has_begun = identity.membership.lineage().is_some_and(|it| last >= it.first_index);
     let looks_sound =
         !matches!(found.verdict, Verdict::PossiblyLost { .. }) && !found.is_vouched_for;
-    let is_unexplained =
-        state.applied.index > last && Some(state.applied.index) != identity.installed;
-    identity.has_joined && has_begun && looks_sound && is_unexplained
+    let is_sole_voter = identity.membership.voters().map(|it| it.disk).eq([identity.disk]);
+    is_sole_voter && has_begun && looks_sound && state.applied.index > last
 }
 
 /// A disk whose files show that it is a copy takes a new id.

@@ -381,12 +381,7 @@ impl Replica {
             );
             self.handle_fetch_ended(true);
         }
-        let installs = !is_stale && !self.cx.has_withdrawn();
-        if installs && index > self.cx.durability.durable() {
-            self.cx.identity.installed = Some(index);
-            self.cx.request_save(Urgency::Prompt);
-        }
-        installs
+        !is_stale && !self.cx.has_withdrawn()
     }
 
     /// A checkpoint has been installed, with the last membership entry that it had applied.

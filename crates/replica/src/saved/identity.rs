@@ -165,9 +165,6 @@ pub struct Identity {
     /// The archive's last commit that the operator has given up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) waived_commit: Option<Index>,
-    /// The index of the last checkpoint that it has set out to install. Its state may be ahead of its log only there.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) installed: Option<Index>,
     /// For how long it has been stopped since a process last got as far as to note that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) stopped_millis: Option<u64>,
@@ -271,7 +268,6 @@ impl Identity {
             starts: Vec::new(),
             witnessed_open: None,
             waived_commit: None,
-            installed: None,
             stopped_millis: None,
             out_of_touch_since: None,
             clocks: Clocks::default(),

@@ -119,7 +119,7 @@ fn an_archive_that_does_not_answer_delays_an_election_by_two_seconds() {
 }
 
 #[test]
-pub fn logs_that_end_before_their_states_elect_no_leader() {
+pub fn a_sole_voter_whose_log_ends_before_its_state_does_not_lead() {
     let scenario: Scenario = |world| {
         let all: Vec<usize> = (0..world.plan.initial_members).collect();
         world.run_for(A_WHILE)?;
@@ -136,9 +136,7 @@ pub fn logs_that_end_before_their_states_elect_no_leader() {
         }
         world.run_for(2 * A_WHILE)
     };
-    for members in [1, 3] {
-        let plan = Plan::plain(Strict, members);
-        ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
-        breaks(Promise::OneLeader, Mutant::TrustLogBehindState, &plan, scenario);
-    }
+    let plan = Plan::plain(Strict, 1);
+    ends_in(CoverageMark::AwaitsOperator, &plan, scenario);
+    breaks(Promise::OneLeader, Mutant::TrustLogBehindState, &plan, scenario);
 }

@@ -41,7 +41,7 @@ pub(super) fn scenario_test(mutant: Mutant) -> Option<fn()> {
         Mutant::RestartRenewsLease => twins::an_original_that_restarts_while_it_is_cut_off_counts_as_rebooted,
         Mutant::IgnoreKnownCommit => known_commits::two_rolled_back_disks_elect_no_leader_without_a_commit_that_is_known_outside,
         Mutant::ElectBeforeArchiveAnswers => known_commits::a_rolled_back_sole_voter_waits_until_the_operator_gives_the_writes_up,
-        Mutant::TrustLogBehindState => known_commits::logs_that_end_before_their_states_elect_no_leader,
+        Mutant::TrustLogBehindState => known_commits::a_sole_voter_whose_log_ends_before_its_state_does_not_lead,
         Mutant::FailedStartRenewsLease => twins::an_original_whose_starts_are_killed_counts_as_rebooted,
         _ => return None,
     })
