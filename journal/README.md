@@ -265,6 +265,14 @@ the next number.
 | 660 | [One account of the last room on a disk](decisions/660-one-account-of-the-last-room.md) | Entries wait outside the log, and a refused write measures a quota. Supersedes 275. |
 | 661 | [A ballast for the shared log](decisions/661-a-ballast-for-the-shared-log.md) | A preallocated file becomes the next segment, so a full disk can be trimmed. |
 | 680 | [`top` reads a sample that is always taken](decisions/680-top.md) | Kept only as a patch. A reservoir of 1,024 requests for each 10 s, which the command adds up. |
+| 700 | [One copy of a disk counts, also while both run](decisions/700-one-copy-of-a-disk-counts.md) | Crash vectors, and a lease that ends after five minutes without a majority. |
+| 701 | [The machine's record and the archive rule logs out](decisions/701-commits-that-are-known-outside.md) | No log is elected that lacks a commit which either knows. |
+| 702 | [One byte of each entry's hash, while a member is away](decisions/702-a-byte-of-each-hash.md) | It narrows the short fork, and does not close it. |
+| 720 | [A node reaches its files through the directories that it examined](decisions/720-anchored-directories.md) | A late mount restarts the node, and is never erased. |
+| 740 | [A forced promotion does nothing final before its successor serves](decisions/740-a-promotion-is-one-state-machine.md) | One gate, and a reservation that halts nobody. |
+| 760 | [The archive believes only what its store has shown](decisions/760-the-archive-believes-only-its-store.md) | Each create and deletion rereads its manifest, and bases reread what they share. |
+| 780 | [A lock's call writes only over what it has read](decisions/780-a-lock-writes-only-what-it-has-read.md) | A read, a ping and a conditional write, decided in the core. |
+| 781 | [Three weaknesses of rights that stay](decisions/781-what-a-node-cannot-know-of-rights.md) | What was weighed for each. |
 
 ## Run logs
 
@@ -354,6 +362,16 @@ These record measurements and test runs in the order in which they were made, th
 | [Tidemark, etcd and the floor at `84ff2b0`](runs/results-at-84ff2b0/README.md) | Latency against load, when a write waited for one fsync. |
 | [What was known about scale at `9d264df`](runs/scale-at-9d264df.md) | Sparse states up to 2 TB, real ones up to 10 GB, and the arithmetic of sizing a node. |
 | [What checks each promise](runs/what-checks-each-promise.md) | The test for each promise, and the gaps. |
+| [The fixes after version 0.2](runs/fixes-after-version-0.2.md) | What the testers found, what was checked, and what is left to do. |
+| [All features together](runs/attack-on-all-features-together.md) | No loss and no wrong answer within the promised faults. Three lesser finds. |
+| [The clients and the libraries](runs/attack-on-streams-and-shared-logs.md) | The shared log lost a sale in two ways under openraft. |
+| [The operator's tools between releases](runs/attack-on-the-operators-tools-between-releases.md) | Seven finds in upgrades, moves and recoveries. |
+| [Late mounts, shared logs and standbys' seeds](runs/attack-on-late-mounts-and-shared-logs.md) | Four finds beside those fixes. |
+| [Memory, fetches, standbys' keys and the archive's evidence](runs/attack-on-rations-keys-and-evidence.md) | Three fixes were incomplete, and two brought new faults. |
+| [Late locks and recipes](runs/attack-on-late-locks-and-recipes.md) | Three finds, two of them new. |
+| [The promotion's state machine](runs/attack-on-the-promotions-state-machine.md) | Three holes in the gate, and one hang. |
+| [The reworked archive](runs/attack-on-the-reworked-archive.md) | Eight finds. No export by revision was wrong. |
+| [The rule for two copies](runs/attack-on-the-rule-for-two-copies.md) | Two ways to sell a slot twice, and two minor hangs. |
 | [The model's searches](runs/model-searches.md) | The states that each visited, and the rules that no model covers. |
 | [The log's figures, run by run](runs/the-logs-figures.md) | Every run behind the medians in the manual. |
 | [An attack on fetched states and the challenge](runs/attack-on-evidence.md) | No false alarm, and no leak of the secret. One fork that was called undetectable is an open bug again. |
