@@ -1,0 +1,44 @@
+# The fixes after version 0.2
+
+Testers had reproduced 75 bugs at `5ba7ec97`. This page says what was done about them, what new testers then found, and what is left. [The index](../bugs/README.md) has each fix.
+
+## The testers
+
+All ran real processes, on a machine that was overloaded most of the time.
+
+| Subject | Finds |
+|---|---|
+| [All features together](attack-on-all-features-together.md), before the fixes | 3 |
+| [The clients and the libraries](attack-on-streams-and-shared-logs.md), before the fixes | 6 |
+| [The operator's tools](attack-on-the-operators-tools-between-releases.md), before the fixes | 7 |
+| The fixes of [mounts and shared logs](attack-on-late-mounts-and-shared-logs.md) | 4 |
+| The fixes of [memory, fetches and keys](attack-on-rations-keys-and-evidence.md) | 6 |
+| The fixes of [locks and recipes](attack-on-late-locks-and-recipes.md) | 3 |
+| The fixes of [promotions](attack-on-the-promotions-state-machine.md) | 4 |
+| The fixes of [the archive](attack-on-the-reworked-archive.md) | 8 |
+| The fix for [two copies of a disk](attack-on-the-rule-for-two-copies.md) | 4 |
+
+Every tester of a fix found something, and about a third of those finds were caused by the fix. So the latest fixes should be expected to have bugs too.
+
+## What is left
+
+**Bugs without an expected failure.** [The known issues](../../docs/known-issues.md) mark them with "None".
+
+**Not attempted**
+- The other causes of nodes that wait beside different bad entries, and the two voters of a `member update` among three.
+- A removal can take a value's last good copy out of reach. Adding that disk again supplies it.
+- Most rows under overload, on nearly full disks and for other clients.
+
+**Tests**
+- The end-to-end tests have not been run five times in a row beside a busy machine. `assert_undisturbed` still fails if a node stands still for an election timeout.
+- The main job has not been run through a rolling upgrade.
+- `make upgrade-test` fails at its large scale with "rewrote files", since a table is replaced just after a start. It does so from this program to itself too. The cause is unconfirmed: a compaction may simply be due. The stored clusters of `5ba7ec97` pass that check.
+- The simulator's check of the archive's gaps excuses members on a narrow link.
+
+**Leads**
+- A relaxed leader gives up proposals by its members' statuses, which can be older than their logs. [One seed](tests-that-were-wrong.md#an-entry-that-was-given-up-before-it-was-written) showed the others committing such an entry. Nothing was lost.
+- A plain `backup DIR` that lacks lost values warns, and exits with 0.
+- A killed writer's temporary files stay in a directory archive. A key with `//` under `manifests/` stops its listings. A resumed restore omits the warning about missing rows.
+- A wholly idle member of an adapter notices a hung disk only at its next operation.
+- A write that a standby has passed to its source is not cancelled there.
+- Each tester's page has more.
