@@ -39,6 +39,7 @@ Every tester of a fix found something, and about a third of those finds were cau
 - A relaxed leader gives up proposals by its members' statuses, which can be older than their logs. [One seed](tests-that-were-wrong.md#an-entry-that-was-given-up-before-it-was-written) showed the others committing such an entry. Nothing was lost.
 - A plain `backup DIR` that lacks lost values warns, and exits with 0.
 - A killed writer's temporary files stay in a directory archive. A key with `//` under `manifests/` stops its listings. A resumed restore omits the warning about missing rows.
-- A wholly idle member of an adapter notices a hung disk only at its next operation.
+- Under openraft, `accept_loss` goes on without the log's membership if a read fails. A standby that has appended since it lost its end forgets how far it had been.
+- Failed reads and hung fsyncs are not in the adapters' random histories, and no test mounts a volume under a standby.
 - A write that a standby has passed to its source is not cancelled there.
 - Each tester's page has more.
