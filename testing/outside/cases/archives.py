@@ -101,6 +101,8 @@ def through_faults(rig: Rig, durability: str, keep: str) -> str:
             time.sleep(3)
             start([victim])
         serving(nodes)
+    # With a keep of 16 s, the first pruning is due only after 24 to 28 s, and the faults may end sooner.
+    until(lambda: keep == "30d" or status(rig, url)["first_revision"] > 1, 12, 0.5)
     sales.end()
     last = insist(nodes[0].etcd.get, "sale/")
     ledger = rows_of(last)
