@@ -5,6 +5,7 @@ from rig import Node, Rig, control, endpoints, insist, now, require, restart, se
 
 from cases import case
 
+from .promotions import FORCED, interrupt, must_promote
 from .record_promotions import follow
 
 
@@ -32,3 +33,31 @@ def mixed_move(rig: Rig, is_new: str) -> str:
 
 for newer in ("m", "s", "c", "sc", "mc", "ms"):
     case(f"move-between-releases-{newer}", is_new=newer)(mixed_move)
+
+
+def take_turns(rig: Rig, order: str, is_upgrade: bool) -> str:
+    """A cluster and its standbys of the last release are given this one, node by node, and perhaps that one again. A forced promotion is then
+    killed once an order has reached one standby, and all get the other release. That must finish the promotion with every sale."""
+    last, this = control(os.environ.get("LAST_BINARY"), "LAST_BINARY is not set"), rig.binary
+    rig.binary = last
+    old = rig.cluster(3)
+    new = serving(start(follow([Node(rig, f"s{i}") for i in range(3)], old)))
+    for binary in [this, last][: 1 + is_upgrade]:
+        for n in new + old:
+            n.binary = rig.binary = binary
+            serving(restart([n]))
+            insist(new[0].etcd.put, "rolling", n.name)
+    sold = sell(old[0])
+    still_shows(new, sold)
+    stop(old)
+    interrupt(rig, new, order, new[:1], FORCED)
+    for n in new:
+        n.binary = rig.binary = this if is_upgrade else last
+    must_promote(rig, restart(new), FORCED)
+    still_shows(new, sold)
+    return "it is finished"
+
+
+for order in ("Follow", "Claim", "Begin"):
+    for is_upgrade in (True, False):
+        case(f"forced-between-releases-{order.lower()}-{'up' if is_upgrade else 'down'}", order=order, is_upgrade=is_upgrade)(take_turns)

@@ -74,11 +74,15 @@ impl<'a> Reports<'a> {
         let outsiders = asked.iter().filter(|it| !handover.successor.has(it.disk));
         let outsiders: Vec<&str> = outsiders.map(|it| &*it.name).collect();
         if !outsiders.is_empty() {
+            let joined = self.finders(|id| id == cluster_id).join(", ");
+            let instead =
+                self.may_give_up(handover).then(|| format!(". To give it up, leave out {joined}"));
             return Err(format!(
                 "another promotion has made cluster {cluster_id:x} of {}, and the disk of {} is not among those. To finish \
-                 that promotion, name only its standbys",
+                 that promotion, name only its standbys{}",
                 handover.successor.names(),
-                outsiders.join(", ")
+                outsiders.join(", "),
+                instead.unwrap_or_default()
             ));
         }
         Ok(Some(handover.clone()))
@@ -91,21 +95,25 @@ impl<'a> Reports<'a> {
         self.0.iter().filter(has_found).map(|it| &*it.candidate.name).collect()
     }
 
+    /// Whether this is a forced successor that no majority is seen to have joined.
+    fn may_give_up(&self, Handover { successor, is_forced, .. }: &Handover) -> bool {
+        let joined = self.finders(|id| id == successor.cluster_id).len();
+        *is_forced && self.serving().is_none() && 2 * joined <= successor.voters.len()
+    }
+
     /// A forced successor without a majority is never finished once a later run has started afresh.
     ///
     /// A joins a successor, and hangs. A run with B and C lets them take more entries, and is killed. A third run could never
     /// bring B and C back to the entry at which the first successor begins.
     fn check_not_given_up(&self, handover: &Handover) -> Result<(), String> {
         mutant!(FinishGivenUpSuccessor => return Ok(()));
-        let Successor { cluster_id, ballot, voters } = &handover.successor;
-        let joined = self.finders(|id| id == *cluster_id);
-        let has_won = self.serving().is_some() || 2 * joined.len() > voters.len();
-        if !handover.is_forced || has_won || self.first(|it| it.fresh_start > *ballot).is_none() {
+        let Successor { cluster_id, ballot, .. } = &handover.successor;
+        if !self.may_give_up(handover) || self.first(|it| it.fresh_start > *ballot).is_none() {
             return Ok(());
         }
         Err(format!(
             "a later promotion has given up cluster {cluster_id:x}. To finish that promotion, leave out {}",
-            joined.join(", ")
+            self.finders(|id| id == *cluster_id).join(", ")
         ))
     }
 

@@ -123,6 +123,12 @@ impl ArchiveAccess for Archive {
     }
 
     fn entries(&self, _: &Manifest, after: Index) -> Result<Vec<Entry>, String> {
-        Ok(self.entries.iter().skip(after.0 as usize).take(3).cloned().collect())
+        Ok(self
+            .entries
+            .iter()
+            .skip(after.0 as usize)
+            .take(3 + after.0 as usize % 4 * 8)
+            .cloned()
+            .collect())
     }
 }

@@ -99,8 +99,8 @@ impl World {
     }
 
     /// Ends all faults, and does what the manual says: names the standbys, adds `--accept-loss` only if the old cluster does not
-    /// serve, and leaves out those that a refusal names.
-    fn finish_as_documented(&mut self, mut named: Vec<usize>, region: Region) -> Checked {
+    /// serve, and tries each way on that a refusal names.
+    fn finish_as_documented(&mut self, named: Vec<usize>, region: Region) -> Checked {
         (0..self.commands.len()).for_each(|it| self.kill_command(it));
         (0..STANDBYS).for_each(|it| self.start(it));
         self.set_region(region);
@@ -108,8 +108,11 @@ impl World {
         while !self.requests.is_empty() || self.now < self.region_since + 5000 {
             self.step_and_sell()?;
         }
-        let mut said = Vec::new();
+        let (mut said, mut untried) = (Vec::new(), vec![named]);
         while self.winner().is_none() {
+            let Some(named) = untried.pop() else {
+                return Err(format!("no command finishes: {said:?}{}", self.describe()));
+            };
             let (was_alive, clusters) = (self.old_serves(), self.clusters.len());
             let had_joined = named.iter().any(|it| self.nodes[*it].saved.begun().is_some());
             let command = self.start_command(&named, !was_alive);
@@ -129,14 +132,12 @@ impl World {
             let advice = why.split_once("leave out ").map(|it| it.1);
             let outsiders =
                 why.split_once("the disk of ").and_then(|it| it.1.split(" is not").next());
-            let left_out: Vec<_> =
-                advice.or(outsiders).into_iter().flat_map(|it| it.split(", ")).collect();
-            named.retain(|it| !left_out.contains(&&*it.to_string()));
-            let is_stuck = left_out.is_empty() || named.is_empty();
-            said.push(why);
-            if is_stuck && self.winner().is_none() {
-                return Err(format!("no command finishes: {said:?}{}", self.describe()));
+            for left_out in advice.into_iter().chain(outsiders) {
+                let stays = |it: &&usize| left_out.split(", ").all(|name| name != it.to_string());
+                let rest: Vec<usize> = named.iter().filter(stays).copied().collect();
+                untried.extend((1..named.len()).contains(&rest.len()).then_some(rest));
             }
+            said.push(why);
         }
         self.check_all_follow()
     }

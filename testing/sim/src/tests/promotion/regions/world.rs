@@ -158,8 +158,12 @@ impl World {
     }
 
     pub fn sell(&mut self) {
-        let serving: Vec<u64> =
-            self.clusters.keys().copied().filter(|it| self.serves(*it)).collect();
+        let serving: Vec<u64> = self
+            .clusters
+            .keys()
+            .copied()
+            .filter(|it| self.serves(*it) && self.clusters[it].has_served)
+            .collect();
         for id in serving {
             self.clusters.get_mut(&id).unwrap().write();
         }
@@ -180,6 +184,10 @@ impl World {
     pub fn start(&mut self, number: usize) {
         let node = &mut self.nodes[number];
         if !std::mem::replace(&mut node.is_up, true) && node.seat.is_none() {
+            // It has no file before its first pledge.
+            if node.saved.ballot() == 0 {
+                node.saved = Candidacy::new(DiskId::random(&mut self.rng));
+            }
             node.host.start(number, self.rng.u64(..));
             node.host.core.as_mut().unwrap().resume_candidacy(node.saved.clone());
             node.host.tell(Input::Clock(Duration::from_millis(self.now)));
