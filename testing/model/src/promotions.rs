@@ -361,12 +361,22 @@ impl Promotions {
             (members(command.standbys).all(is_level) || self.has(Mutant::BeginAnywhere))
                 .then_some(())?;
         }
+        // All its standbys have started afresh, so no earlier forced successor that needs one of them is ever finished.
+        let is_ended = |it: &usize| {
+            let earlier = &state.commands[*it];
+            let is_own_choice = command.found.is_none();
+            is_own_choice && earlier.is_forced && !is_majority(!command.standbys, earlier.standbys)
+        };
+        let ended: Set = (0..number).filter(is_ended).map(|it| 1 << it).sum();
+        for at in members(command.standbys) {
+            state.standbys[at].told_by &= !ended;
+        }
         let skip = [Mutant::SkipPlannedReservation, Mutant::SkipForcedReservation];
         let skips = self.has(skip[usize::from(command.is_forced)]);
         if self.scenario.has_archive && command.found.is_none() && !skips {
             let mut earlier = members(state.reservations).map(|it| &state.commands[it]);
             (!earlier.any(|it| is_rival(it, &command))).then_some(())?;
-            state.reservations |= 1 << number;
+            state.reservations = state.reservations & !ended | 1 << number;
             if command.is_forced && state.has_leader() && self.has(Mutant::HaltBeforeServing) {
                 state.violation = Some(Violation::HaltedForNothing);
             }

@@ -212,6 +212,14 @@ impl Candidacy {
         }
     }
 
+    /// The run that it obeys has had all its standbys start afresh, so it forgets the promotions that this has ended.
+    pub(crate) fn note_all_afresh(&mut self) {
+        let latest = self.pledges.last().expect("it obeys a run").clone();
+        if self.fresh_start == latest.successor.ballot {
+            self.pledges.retain(|it| !latest.has_ended(it));
+        }
+    }
+
     /// Whether it may take what the archive has after this entry.
     ///
     /// A's read of the archive times out, and the run tells A, B and C to begin. If a repeat of the earlier order then took B

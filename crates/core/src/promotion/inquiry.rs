@@ -13,7 +13,7 @@ use super::{Findings, Pledge};
 use crate::archive::{Claim, Manifest};
 use crate::failure::Failure;
 
-/// A run adds a reservation only if no earlier one has the same standbys.
+/// Each run adds at most one reservation.
 const RESERVATIONS_MAX: usize = 1024;
 
 /// The host's archive. These calls may block, and an error says why one has failed.
@@ -67,7 +67,8 @@ impl Inquiry {
             Ok(None) => Ok(self.read(archive, &manifest)),
             Ok(Some(rival)) => Err(Failure::Rejected(format!(
                 "another promotion has claimed the archive for {}, and may win or have won. Name at least half of those \
-                 standbys. If most of them are gone for good, delete the archive's folder promotions/{:016x}",
+                 standbys. If most of them are gone for good, or have joined a cluster that has never served, delete \
+                 the archive's folder promotions/{:016x}",
                 rival.successor.names(),
                 rival.predecessor
             ))),
@@ -92,22 +93,25 @@ impl Inquiry {
     /// archive, both successors would serve.
     fn find_rival(&self, archive: &impl ArchiveAccess) -> Result<Option<Pledge>, String> {
         mutant!(MoveWithoutReservation => if !self.pledge.is_forced { return Ok(None) });
-        let (own, mut is_stored) = (&self.pledge, false);
+        let (own, mut open) = (&self.pledge, Vec::<Pledge>::new());
+        // A command that is run again and again adds no planned one, which nothing ends.
+        let stands_in = |it: &Pledge| it == own || !it.is_forced && it.stands_in_for(own);
         for number in 0..RESERVATIONS_MAX {
-            let earlier = match archive.reservation(own.predecessor, number)? {
-                Some(earlier) => earlier,
-                None if is_stored => return Ok(None),
-                None => {
-                    archive.reserve(number, own)?;
-                    let stored = archive.reservation(own.predecessor, number)?;
-                    stored.ok_or("it does not keep what is stored")?
+            let next = if let Some(stored) = archive.reservation(own.predecessor, number)? {
+                stored
+            } else {
+                let mut rival = open.iter().find(|it| it.is_rival_of(own));
+                mutant!(ClaimFromRival => rival = None);
+                if rival.is_some() || open.iter().any(stands_in) {
+                    return Ok(rival.take().cloned());
                 }
+                archive.reserve(number, own)?;
+                archive
+                    .reservation(own.predecessor, number)?
+                    .ok_or("it does not keep what is stored")?
             };
-            mutant!(ClaimFromRival => return Ok(None));
-            if earlier.is_rival_of(own) {
-                return Ok(Some(earlier));
-            }
-            is_stored |= earlier.stands_in_for(own);
+            open.retain(|it| !next.has_ended(it));
+            open.push(next);
         }
         Err(format!("it has {RESERVATIONS_MAX} reservations"))
     }

@@ -113,6 +113,13 @@ impl Pledge {
         (self.is_forced || new.is_forced) && self.successor.can_win_without(&new.successor)
     }
 
+    /// Whether an `earlier` promotion can never win, now that all the standbys of this one have started afresh. A majority of a
+    /// forced one would need one of those, which reports that it is given up. A planned one may yet get its last entry.
+    fn has_ended(&self, earlier: &Self) -> bool {
+        let (ours, theirs) = (&self.successor, &earlier.successor);
+        earlier.is_forced && theirs.ballot < ours.ballot && !theirs.can_win_without(ours)
+    }
+
     /// Whether this pledge can take the place of the `other` in every later check for rivals.
     fn stands_in_for(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.successor, &other.successor.voters);

@@ -225,7 +225,11 @@ impl<C: Client> Standby<C> {
                     return Err(Failure::Unavailable("its disk is full: make room".to_owned()));
                 }
             }
-            Order::Claim(handover) => self.take_archived(&handover, findings),
+            Order::Prepare(_) => candidacy.note_all_afresh(),
+            Order::Claim(handover) => {
+                candidacy.note_all_afresh();
+                self.take_archived(&handover, findings);
+            }
             Order::Begin { handover, .. } => {
                 candidacy.begin(handover, applied).map_err(Failure::Rejected)?;
             }

@@ -97,6 +97,10 @@ impl Archive {
         Index(self.entries.len() as u64)
     }
 
+    pub fn delete_reservations(&mut self) {
+        self.reservations.take();
+    }
+
     /// Takes all that the old cluster has committed.
     pub fn catch_up(&mut self, old: &Cluster) {
         self.entries = old.log.values().cloned().collect();

@@ -137,6 +137,10 @@ impl World {
                 let rest: Vec<usize> = named.iter().filter(stays).copied().collect();
                 untried.extend((1..named.len()).contains(&rest.len()).then_some(rest));
             }
+            if why.contains("delete the archive's folder") && untried.is_empty() {
+                self.archive.as_mut().expect("it has refused").delete_reservations();
+                untried.push(named);
+            }
             said.push(why);
         }
         self.check_all_follow()
