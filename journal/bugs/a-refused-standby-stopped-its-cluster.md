@@ -12,11 +12,11 @@ The standby never got the entry that turns users on, and took a cluster that ref
 
 ## The fix
 
-A refusal to admit it is a sign of life. The standby itself then takes no forced pledge and no order to begin.
+A refusal to admit it is a sign of life. The standby itself then takes no order. From its first order on it also dials every member, since one that a refused standby feeds hears no refusal of its own.
 
 ## The tests
 
-The mutant `TakeRefusalForLoss`, `a_standby_that_its_cluster_refuses_is_not_forced`, and the case `regions-refused-standby-stops-its-cluster`.
+The mutants `TakeRefusalForLoss` and `AskOnlyListedSources`, `a_standby_that_its_cluster_refuses_is_not_forced_and_nor_is_one_that_it_feeds`, and the case `regions-refused-standby-stops-its-cluster`.
 
 ## The cost
 

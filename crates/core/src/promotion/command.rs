@@ -84,6 +84,8 @@ pub struct Promotion {
     round: usize,
     /// Each standby's clock at its first report.
     first_seen: BTreeMap<DiskId, u64>,
+    /// The successor that it has seen serve. It then begins nothing anew.
+    served: Option<Handover>,
 }
 
 /// A standby's report, or why it has given none. A refusal is not passed on, and ends the command.
@@ -93,7 +95,7 @@ impl Promotion {
     /// `cluster_id` must be random, and not zero.
     pub fn new(accepts_loss: bool, cluster_id: u64) -> Self {
         let (phase, first_seen) = (Phase::Looking, BTreeMap::new());
-        Self { accepts_loss, cluster_id, ballot: 0, phase, round: 0, first_seen }
+        Self { accepts_loss, cluster_id, ballot: 0, phase, round: 0, first_seen, served: None }
     }
 
     /// Whether the old cluster may have stopped, or a standby may have stopped following, because of this run.
@@ -171,7 +173,11 @@ impl Promotion {
                 self.enter(phase, reports);
                 Step::Next
             }
-            Move::Wait(why) => self.winner(reports).map_or(Step::Wait(why), Step::Serves),
+            Move::Wait(why) => {
+                let winner = self.winner(reports);
+                self.served = self.served.take().or_else(|| winner.clone());
+                winner.map_or(Step::Wait(why), Step::Serves)
+            }
         })
     }
 
@@ -193,7 +199,10 @@ impl Promotion {
         let mut has_consent = self.accepts_loss || reports.serving().is_some();
         mutant!(FinishWithoutConsent => has_consent = true);
         assert!(std::mem::take(&mut has_consent) || !is_forcing, "only --accept-loss loses writes");
-        self.phase = phase;
+        self.phase = match (phase, &self.served) {
+            (Phase::Looking, Some(served)) => Phase::Awaiting(served.clone()),
+            (phase, _) => phase,
+        };
     }
 
     /// The successor that serves, if that is the one which this run is for.
@@ -279,7 +288,9 @@ impl Promotion {
                 "{why}. To finish the forced promotion, stop it. To move it without a loss, drop --accept-loss and leave out {}",
                 reports.finders(|_| true).join(", ")
             )),
-            Gate::Alive(_) if reports.has_hold() => pledging(false, true),
+            Gate::Alive(_) if reports.has_hold() && reports.first(is_refused).is_none() => {
+                pledging(false, true)
+            }
             Gate::Alive(why) => {
                 Err(format!("{why}. Without --accept-loss, the promotion loses nothing"))
             }
@@ -365,6 +376,10 @@ impl Promotion {
 fn sign_of(standby: &Following) -> Option<Sign> {
     let now = Sign { heard: Heard::Leader, age: Duration::ZERO };
     standby.sign.or((is_earlier_release(standby) && standby.has_leader).then_some(now))
+}
+
+fn is_refused(standby: &Following) -> bool {
+    standby.sign.is_some_and(|it| it.heard == Heard::Refusal)
 }
 
 fn is_earlier_release(standby: &Following) -> bool {

@@ -73,6 +73,7 @@ impl<C: Client> Standby<C> {
     /// Checks an order, and says what the host must do before it calls [`Self::obey`]. Nothing is promised yet.
     pub fn duties(&mut self, order: &Order) -> Result<Vec<Duty>, Failure> {
         self.give_up_stranded_fetch();
+        self.ask_every_member();
         let Some(pledge) = self.check_order(order)? else { return Ok(Vec::new()) };
         let first = |successor: &Successor| {
             let (last, is_forced) = (self.applied_position(), pledge.is_forced);
@@ -141,6 +142,30 @@ impl<C: Client> Standby<C> {
         })
     }
 
+    /// Makes each member a source, so that the standby has tried all those whom a successor would call.
+    ///
+    /// B follows only A, and the members have refused A since users were turned on. B hears of no leader and of no refusal. If
+    /// anybody could force it, its successor would call the members, and halt them.
+    fn ask_every_member(&mut self) {
+        mutant!(AskOnlyListedSources => return);
+        let count = self.config.sources.len();
+        self.add_sources(
+            self.membership.members.iter().map(|it| it.peer_address.clone()).collect(),
+        );
+        if self.config.sources.len() > count {
+            self.prospects.signs.note_new_sources(self.clock);
+        }
+    }
+
+    fn add_sources(&mut self, addresses: Vec<String>) {
+        for address in addresses {
+            if !self.config.sources.contains(&address) {
+                self.config.sources.push(address);
+                self.sources.add();
+            }
+        }
+    }
+
     /// Goes back to the state that the standby has, if no source has helped with its fetch for a while. A restart would do the same.
     ///
     /// It has begun a fetch, and the region is lost. Or it is held, and each source has gone beyond the hold. If it waited for a
@@ -162,10 +187,9 @@ impl<C: Client> Standby<C> {
         if self.candidacy().begun().is_some() {
             return Ok(None);
         }
-        if !self.is_following() {
+        let Some(cluster_id) = self.membership.cluster_id().filter(|_| self.is_following()) else {
             return Err(Failure::Unavailable(self.explain_waiting()));
-        }
-        let cluster_id = self.membership.cluster_id().unwrap_or_default();
+        };
         let obeyed = |ballot| self.candidacy().obeyed(ballot, cluster_id);
         let obeyed_for = |successor: &Successor, is_forced| {
             let pledge = obeyed(successor.ballot)?;
@@ -178,7 +202,10 @@ impl<C: Client> Standby<C> {
             Order::Pledge(pledge) => why_refused(pledge, &self.membership, self.applied_position())
                 .map_or_else(|| self.candidacy().check_pledge(pledge, cluster_id), Err)
                 .map(|()| pledge),
-            Order::Follow { ballot, .. } | Order::Begin { ballot, .. } => obeyed(*ballot),
+            Order::Follow { ballot, .. } => obeyed(*ballot),
+            Order::Begin { ballot, .. } => obeyed(*ballot).and_then(|it| {
+                it.is_forced.then_some(it).ok_or_else(|| "that takes --accept-loss".to_owned())
+            }),
             Order::Prepare(successor) | Order::HandOver(successor) => obeyed_for(successor, false),
             Order::Claim(handover) => obeyed_for(&handover.successor, true),
         };
@@ -187,20 +214,18 @@ impl<C: Client> Standby<C> {
             Order::Pledge(it) => it.is_forced && it.successor.ballot > self.candidacy().ballot(),
             order => matches!(order, Order::Begin { .. }),
         };
-        if is_forcing {
-            self.check_no_sign()?;
-        }
-        Ok(Some(pledge))
+        self.check_signs(is_forcing).map(|()| Some(pledge))
     }
 
-    /// A standby is neither held nor seated by force beside a sign of its cluster, whatever the command has seen.
+    /// A standby is neither held nor seated by force beside a sign of its cluster, whatever the command has seen. One that its
+    /// cluster refuses takes no order at all, since it cannot tell who may give one.
     ///
     /// A forced run is killed, and its order to begin is still on its way when the old region returns. If A and B obeyed that, their
-    /// cluster would halt the old one. So would anybody's orders to a standby that was refused before it had heard of users.
-    fn check_no_sign(&self) -> Result<(), Failure> {
+    /// cluster would halt the old one.
+    fn check_signs(&self, is_forcing: bool) -> Result<(), Failure> {
         mutant!(BeginBesideLeader => return Ok(()));
-        let why = self.sign().map(|it| it.heard.explain(&self.config.name));
-        why.map_or(Ok(()), |why| Err(Failure::Unavailable(why)))
+        let sign = self.sign().filter(|it| is_forcing || it.heard == Heard::Refusal);
+        sign.map_or(Ok(()), |it| Err(Failure::Unavailable(it.heard.explain(&self.config.name))))
     }
 
     fn sign(&self) -> Option<Sign> {
@@ -297,7 +322,9 @@ impl<C: Client> Standby<C> {
     pub(super) fn note_failure(&mut self, link: LinkId, refusal: Option<&str>) {
         let Some(source) = self.sources.source_of(link) else { return };
         let address = &self.config.sources[source];
-        let is_fellow = self.candidacy().fellows().any(|it| it.peer_address == *address);
+        let is_member = self.membership.members.iter().any(|it| it.peer_address == *address);
+        let is_fellow =
+            !is_member && self.candidacy().fellows().any(|it| it.peer_address == *address);
         let mut refusal = refusal.filter(|it| !is_fellow && !is_passing_refusal(it));
         mutant!(TakeRefusalForLoss => refusal = None);
         self.prospects.signs.note(source, refusal.take().map(|_| Heard::Refusal), self.clock);
@@ -322,12 +349,9 @@ impl<C: Client> Standby<C> {
             !membership.succession.predecessors.is_empty() && membership.successor().is_none();
         let members =
             membership.members.iter().filter(|it| is_promoted && it.disk != candidacy.disk());
-        for address in named.map(|it| &it.peer_address).chain(members.map(|it| &it.peer_address)) {
-            if !self.config.sources.contains(address) {
-                self.config.sources.push(address.clone());
-                self.sources.add();
-            }
-        }
+        let addresses = named.map(|it| &it.peer_address).chain(members.map(|it| &it.peer_address));
+        let addresses = addresses.cloned().collect();
+        self.add_sources(addresses);
     }
 
     /// The last entry that may be taken, if there is a limit.

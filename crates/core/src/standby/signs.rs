@@ -27,6 +27,12 @@ impl Signs {
         self.last.get_or_insert((Heard::NothingYet, now));
     }
 
+    /// It has yet to ask some sources that it did not have before.
+    pub fn note_new_sources(&mut self, now: Duration) {
+        let is_fresh = |(_, at): &(Heard, Duration)| now < *at + AGE_MIN;
+        self.last = self.last.filter(is_fresh).or(Some((Heard::NothingYet, now)));
+    }
+
     /// Takes what one source has said, or that it has failed.
     pub fn note(&mut self, source: usize, heard: Option<Heard>, now: Duration) {
         match heard {

@@ -29,6 +29,8 @@ macro_rules! promotions {
             BeginBesideLeader,
             /// A standby takes no notice of a leader that it cannot follow.
             HearOnlyWhileFollowing,
+            /// A standby is forced without having tried the members that its list of sources lacks.
+            AskOnlyListedSources,
             /// A standby takes a cluster that refuses it for a lost one.
             TakeRefusalForLoss,
             /// A standby follows a forced successor that has never served, or halts for it.

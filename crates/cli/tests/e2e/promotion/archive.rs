@@ -91,3 +91,16 @@ async fn another_clusters_archive_stops_no_cluster_and_an_empty_one_rules_out_no
     assert_says(&warning, "no rival has been ruled out");
     assert_eq!(std::fs::read_dir(mount_point).unwrap().count(), 0);
 }
+
+#[tokio::test]
+async fn a_standbys_restore_that_was_interrupted_before_a_move_goes_on() {
+    let (_cluster, [moved, mut restoring], _place) = archived::<2>().await;
+    restoring.stop().await;
+    std::fs::write(restoring.data_dir.join("STANDBY"), r#"{"is_restoring":true}"#).unwrap();
+    let second = [moved];
+    promote(&second, "").await.unwrap();
+    let revision = sell_and_archive(&second[0], "later").await;
+    restoring.start();
+    assert_eq!(owner(&restoring, "later").await, Some(("ada".to_owned(), revision)));
+    assert!(!restoring.messages().contains("from which this restore began"));
+}

@@ -14,14 +14,17 @@ use crate::tls::authority;
 use crate::users::{ROOT, as_root, with_users};
 
 #[tokio::test]
-async fn a_standby_that_its_cluster_refuses_is_not_forced() {
+async fn a_standby_that_its_cluster_refuses_is_not_forced_and_nor_is_one_that_it_feeds() {
     let cluster = Cluster::start(1, "").await;
     let (second, member): ([Node; 1], _) = (standbys(&cluster, "").await, &cluster.nodes[0]);
+    let chained = [start(&cluster, 2, &peers(&second), "")];
+    ready(&chained[0]).await;
     for arguments in ["user add root:r00t-secret", "auth enable"] {
         etcdctl(&member.client, arguments).await.unwrap();
     }
     second[0].await_reason("is not admitted").await;
     assert_says(&promote(&second, "--accept-loss").await.unwrap_err(), "and refuses s1");
+    assert_says(&promote(&chained, "--accept-loss").await.unwrap_err(), "and refuses s2");
     as_root(member, "put slot ada").await;
 }
 

@@ -8,9 +8,12 @@ use tidemark_core::archive::{Anchor, Manifest, ObjectId, Span};
 use tidemark_core::promotion::{ArchiveAccess, Pledge};
 use tidemark_kv::{MemoryState, View, kind, link};
 use tidemark_log::{Entry, Index, Mode, Position, Term};
-use tidemark_replica::{ClusterConfig, ClusterVersion, Membership};
+use tidemark_replica::{ClusterConfig, ClusterVersion, DiskId, Member, Membership};
 
 pub const OLD: u64 = 1;
+pub const STANDBYS: usize = 5;
+/// The numbers from [`STANDBYS`] on are the old members.
+pub const NODES: usize = STANDBYS + 2;
 
 #[derive(Clone)]
 pub struct Cluster {
@@ -27,8 +30,17 @@ impl Cluster {
     pub fn old() -> Self {
         let config = ClusterConfig { cluster_id: OLD, mode: Mode::Strict, window: 8, epoch: 0 };
         let (cluster, version) = (Some(config), ClusterVersion::NEWEST);
+        let member = |number: usize| {
+            let name = number.to_string();
+            Member::voter(DiskId(100 + number as u64), name.parse().unwrap(), name)
+        };
         let mut old = Self {
-            membership: Membership { cluster, version, ..Membership::default() },
+            membership: Membership {
+                cluster,
+                version,
+                members: (STANDBYS..NODES).map(member).collect(),
+                ..Membership::default()
+            },
             base: Position::default(),
             log: BTreeMap::new(),
             state: MemoryState::default(),

@@ -12,7 +12,8 @@ use tidemark_core::promotion::Order;
 use tidemark_kv::View;
 use tidemark_mutant::{Mutant, activate};
 
-use self::world::{Checked, Region, STANDBYS, STEP_MILLIS, World};
+use self::clusters::STANDBYS;
+use self::world::{Checked, Region, STEP_MILLIS, World};
 
 const SEEDS: u64 = 1500;
 const THREE: [usize; 3] = [0, 1, 2];

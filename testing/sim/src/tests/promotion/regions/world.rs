@@ -15,14 +15,11 @@ use tidemark_kv::{MemoryState, View};
 use tidemark_log::{Entry, Index, Meta, Mode, Position};
 use tidemark_replica::{Change, ClusterVersion, DiskId, Identity, Membership};
 
-use super::clusters::{Archive, Cluster, OLD};
+use super::clusters::{Archive, Cluster, NODES, OLD, STANDBYS};
 use super::commands::{Command, Request};
 use crate::tests::standby::host::{Caller, Host};
 
 pub const STEP_MILLIS: u64 = 50;
-pub const STANDBYS: usize = 5;
-/// The numbers from [`STANDBYS`] on are the old members.
-pub const NODES: usize = STANDBYS + 2;
 
 pub type Checked = Result<(), String>;
 
@@ -94,11 +91,12 @@ pub fn new_call(client: Caller, operation: Operation) -> Input<Caller> {
 }
 
 impl World {
-    /// Each standby lists the old members, and then the other standbys.
+    /// Each standby lists the old members, and then the standbys. With some seeds, the last lists only the standbys.
     pub fn new(seed: u64, has_archive: bool) -> Self {
         let node = |number: usize| {
             let mut host = Host::default();
-            host.sources = (STANDBYS..NODES).chain(0..STANDBYS).collect();
+            let is_chained = number == STANDBYS - 1 && seed % 5 == 4;
+            host.sources = (STANDBYS..NODES).filter(|_| !is_chained).chain(0..STANDBYS).collect();
             Node {
                 host,
                 is_up: false,
