@@ -74,9 +74,12 @@ impl<'a> Reports<'a> {
         let outsiders = asked.iter().filter(|it| !handover.successor.has(it.disk));
         let outsiders: Vec<&str> = outsiders.map(|it| &*it.name).collect();
         if !outsiders.is_empty() {
-            let joined = self.finders(|id| id == cluster_id).join(", ");
-            let instead =
-                self.may_give_up(handover).then(|| format!(". To give it up, leave out {joined}"));
+            let finders = self.finders(|id| id == cluster_id).join(", ");
+            let is_free =
+                |it: &&&Report| it.found.is_none() && handover.successor.has(it.candidate.disk);
+            let may_lose =
+                2 * self.0.iter().filter(is_free).count() >= handover.successor.voters.len();
+            let instead = may_lose.then(|| format!(". To give it up, leave out {finders}"));
             return Err(format!(
                 "another promotion has made cluster {cluster_id:x} of {}, and the disk of {} is not among those. To finish \
                  that promotion, name only its standbys{}",
