@@ -12,11 +12,11 @@ A run that found a successor finished it, and looked neither at its own flag nor
 
 ## The fix
 
-One gate stands before every step towards a forced successor that does not serve, and an assertion behind it: see [decision 740](../decisions/740-a-promotion-is-one-state-machine.md). The refusal names the standby to leave out. That voter no longer stops a planned successor that dials it, and no standby follows it.
+One gate stands before every step towards a forced successor that does not serve, and an assertion behind it: see [decision 740](../decisions/740-a-promotion-is-one-state-machine.md). The refusal names the standby to leave out. That voter no longer stops a planned successor that dials it, and feeds no standby.
 
 ## The tests
 
-The mutants `FinishWithoutConsent`, `BeginBesideLeader`, `AnnounceUnservedSuccessor` and `FollowUnservedSuccessor`, and the case `regions-planned-command-finishes-a-forced-one`.
+The mutants `FinishWithoutConsent`, `BeginBesideLeader` and `AnnounceUnservedSuccessor`, `a_forced_successor_of_one_voter_is_left_behind_if_the_region_returns`, and the case `regions-planned-command-finishes-a-forced-one`.
 
 ## The cost
 

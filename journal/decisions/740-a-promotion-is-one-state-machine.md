@@ -14,8 +14,8 @@ with a guard, and two of those guards together (no planned run after a fresh sta
 |---|---|
 | A hold | Any run that does not force lifts it, straight after its pledges and before any check that a held standby would fail. So does the sight of a successor that serves |
 | A claim in the archive, which halted the old cluster | It is now a reservation, which halts nobody. The successor's own archiver makes the claim |
-| One voter of three | It is left out. It tells nobody its lineage, and no standby follows it, until it has had a leader |
-| A pledge | One whose run never told that standby to follow is dropped at the next. As in Paxos, only what was accepted binds |
+| One voter of three | It is left out. It tells nobody its lineage, and feeds no standby, until it has had a leader |
+| A pledge | One whose run never told that standby to follow is dropped at the next. As in Paxos, only what was accepted binds. A forced one is dropped, from the archive too, once all standbys of a later run have started afresh |
 
 One gate stands before each step towards a forced successor: `--accept-loss`, and no recent sign of the old cluster. The standby checks the signs too,
 since an order can be late, and anybody can send one to a standby that has never heard of users.
@@ -57,5 +57,12 @@ a field of a standby's call that earlier releases send as zero and ignore, and t
   not take its later entry, since the route named the fellow itself. Such a source is now given up.
 - Seed 1,226 had three sets of standbys, whose idle pledges kept each other from finishing. That is why an idle pledge is dropped.
 - The simulator passed a refusal on as a message, and the real dial as an error. So the case of the refused standby still failed on real processes, and has an end-to-end test.
+- A standby first guessed from a source's log whether its forced successor had ever served. That also fitted a planned successor with a trimmed log and no leader. Only the voter knows, so it now refuses to feed.
+- A sign was first let grow old by the clock alone, which runs while a process is suspended.
+
+## What is left
+
+If most standbys of an earlier planned run have joined a forced successor that never served, the others cannot be moved or released by themselves: they cannot know that the planned one is dead.
+The old cluster serves meanwhile, and the forced promotion can be finished once that is stopped.
 
 The model was changed first. The simulator was written beside the new code, and each bug was then put back as a mutant.

@@ -161,12 +161,14 @@ impl<C: Client> Standby<C> {
             Input::CallsRefused => self.admission.note_host_full(),
             Input::Served(origin, answer) => self.calls.handle_served(handle_of(&origin), answer),
             Input::Clock(clock) => {
+                self.prospects.signs.note_pause(clock.saturating_sub(self.clock));
                 self.clock = clock;
                 self.admission.set_clock(clock);
             }
             Input::Tick(disk) => self.tick(disk),
             Input::Message(link, message) => {
                 if self.sources.note_heard(link, self.clock) {
+                    self.note_arrival(link);
                     self.handle_message(link, message);
                 }
             }
@@ -174,6 +176,7 @@ impl<C: Client> Standby<C> {
                 if self.sources.note_heard(link, self.clock) && self.sources.current() == Some(link)
                 {
                     self.sources.note_satisfied(self.clock);
+                    self.note_arrival(link);
                 }
             }
             Input::LinkLost(link, why) => {
@@ -425,9 +428,6 @@ impl<C: Client> Standby<C> {
         }
         if !is_ours && (root != Some(standing.root) || root == Some(Lineage::UNKNOWN_ROOT)) {
             return self.halt_for_cluster(link, theirs);
-        }
-        if self.may_be_given_up(&standing) {
-            return self.close(link, "it is in touch with no leader");
         }
         let (last, wanted) = match self.stage {
             Stage::Proving(position) => (Some(position.index), position.index),

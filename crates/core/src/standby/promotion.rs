@@ -318,6 +318,15 @@ impl<C: Client> Standby<C> {
         }
     }
 
+    /// Something has arrived on a link. On a narrow one, the source's next standing may wait for long behind its entries.
+    pub(super) fn note_arrival(&mut self, link: LinkId) {
+        let is_ours = |it: &Standing| Some(it.cluster_id) == self.membership.cluster_id();
+        if self.live_link() == Some(link) && self.sources.standing().is_some_and(is_ours) {
+            let source = self.sources.source_of(link).expect("it is open");
+            self.prospects.signs.note(source, Some(Heard::Leader), self.clock);
+        }
+    }
+
     /// Takes a source's refusal, or with `None` its failure. A fellow's refusal says nothing of the old cluster.
     pub(super) fn note_failure(&mut self, link: LinkId, refusal: Option<&str>) {
         let Some(source) = self.sources.source_of(link) else { return };
@@ -377,16 +386,6 @@ impl<C: Client> Standby<C> {
             Some((id, kept)) if id == ours => last <= kept,
             _ => ancestry.clusters.contains(&ours) && ancestry.losses.covering(last).is_none(),
         }
-    }
-
-    /// Whether a source may be a voter of a forced successor that has never served. Its log begins beyond all that it has kept.
-    ///
-    /// A has joined a successor, and the old region returns. If B fetched A's state, it could never follow the old cluster again.
-    /// If C had taken a later entry, it would halt for a cluster that never was.
-    pub(super) fn may_be_given_up(&self, standing: &Standing) -> bool {
-        mutant!(FollowUnservedSuccessor => return false);
-        let has_jumped = |(id, kept)| Some(id) == self.cluster_id && standing.base > kept;
-        standing.leader.is_none() && standing.predecessor.is_some_and(has_jumped)
     }
 
     /// Takes the next step towards the seat in a successor, if one is due.

@@ -12,6 +12,8 @@ use crate::promotion::{Heard, Sign};
 const AGE_MIN: Duration = Duration::from_secs(3);
 /// It counts for no longer than this, even if some sources have not been tried since. Each that is silent takes 2 s.
 const AGE_MAX: Duration = Duration::from_secs(20);
+/// A standby that runs reads its clock four times a second.
+const PAUSE_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Signs {
@@ -25,6 +27,13 @@ impl Signs {
     /// The standby dials its sources. It may not have done so before, or not during a fetch.
     pub fn note_asking(&mut self, now: Duration) {
         self.last.get_or_insert((Heard::NothingYet, now));
+    }
+
+    /// So long has passed since the standby last ran. A sign must not grow old while it is suspended, and asks nobody.
+    pub fn note_pause(&mut self, pause: Duration) {
+        if pause > PAUSE_MAX {
+            *self = Self::default();
+        }
     }
 
     /// It has yet to ask some sources that it did not have before.
@@ -65,5 +74,7 @@ mod tests {
         assert_eq!((heard(&signs, 119), heard(&signs, 120)), (Some(Heard::Refusal), None));
         signs.note(1, None, at(102));
         assert_eq!((heard(&signs, 102), heard(&signs, 103)), (Some(Heard::Refusal), None));
+        signs.note_pause(at(22));
+        assert_eq!(heard(&signs, 125), Some(Heard::NothingYet));
     }
 }

@@ -33,8 +33,6 @@ macro_rules! promotions {
             AskOnlyListedSources,
             /// A standby takes a cluster that refuses it for a lost one.
             TakeRefusalForLoss,
-            /// A standby follows a forced successor that has never served, or halts for it.
-            FollowUnservedSuccessor,
             /// A voter of a forced successor that has never served stops the members that dial it.
             AnnounceUnservedSuccessor,
             /// A planned promotion reserves nothing in the archive.

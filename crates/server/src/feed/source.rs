@@ -86,6 +86,8 @@ impl Source {
         // A fellow may lack the last entry, and this node the majority that it would make.
         let handed_over = status.handed_over_through();
         let limit = limit.ok().map(|it| it.position().index).or(handed_over);
+        // A standby that took such a state could never follow the old cluster again, and one with a later entry would halt.
+        let limit = limit.filter(|_| !status.may_be_given_up());
         let (Some(limit), Some((tidemark, mode))) = (limit, status.tidemark()) else {
             return Err(NOT_SERVING.to_owned());
         };

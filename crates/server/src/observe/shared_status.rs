@@ -35,6 +35,7 @@ pub(crate) struct SharedStatus {
     /// Whether the node has halted or has been removed, or its cluster has handed over.
     is_out: AtomicBool,
     has_handed_over: AtomicBool,
+    may_be_given_up: AtomicBool,
     dropped_out: Notify,
     membership: Mutex<Membership>,
     published: Notify,
@@ -88,6 +89,9 @@ impl SharedStatus {
             && !replica.may_forward()
             && matches!(replica.waiting(), Some(Waiting::NoSeat { .. }));
         self.has_handed_over.store(identity.last_entry().is_some(), Relaxed);
+        let is_silent =
+            identity.membership.seeded.is_some() && replica.announced_lineage().is_none();
+        self.may_be_given_up.store(is_silent, Relaxed);
         let is_out = identity.halt.is_some() || is_removed || identity.last_entry().is_some();
         self.note_out(is_out, replica.should_deter_clients());
     }
@@ -118,6 +122,11 @@ impl SharedStatus {
     /// Whether this member's cluster has ended with a planned promotion.
     pub fn has_handed_over(&self) -> bool {
         self.has_handed_over.load(Relaxed)
+    }
+
+    /// Whether this is a voter of a forced successor that has [never had a leader](Replica::announced_lineage).
+    pub fn may_be_given_up(&self) -> bool {
+        self.may_be_given_up.load(Relaxed)
     }
 
     /// The old cluster's last entry, while this node has applied it, and its successor has yet to commit a membership of its own.

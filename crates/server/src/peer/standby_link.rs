@@ -17,7 +17,7 @@ use super::handshake::{Handshake, Purpose};
 use super::state_call::{SILENCE_MAX, exchange, framed, receive, send};
 use super::state_server::StateServer;
 use crate::config::Address;
-use crate::net::tls::{PeerCertificate, Stream};
+use crate::net::tls::{Distrust, PeerCertificate, Stream};
 
 const HELLO_BYTES_MAX: usize = 1 << 10;
 /// This is more than the largest request of a client, with its principal.
@@ -36,7 +36,13 @@ pub(crate) struct StandbyLink {
 /// What a source has answered to the hello, in the error of a [dial](StandbyLink::dial).
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub(crate) struct Refused(pub String);
+struct Refused(String);
+
+/// The words of a node that has answered a [dial](StandbyLink::dial), if that has failed for a refusal or for a certificate.
+pub(crate) fn refusal_in(error: &io::Error) -> Option<String> {
+    let inner = error.get_ref()?;
+    (inner.is::<Refused>() || inner.is::<Distrust>()).then(|| inner.to_string())
+}
 
 /// A message as it is sent.
 pub(crate) fn frame_of(message: impl Into<Message>) -> Bytes {

@@ -28,7 +28,7 @@ use crate::error::{Exit, NodeError};
 use crate::event::Event;
 use crate::observe::metrics::Metrics;
 use crate::peer::Purpose;
-use crate::peer::standby_link::{Refused, StandbyLink, frame_of};
+use crate::peer::standby_link::{StandbyLink, frame_of, refusal_in};
 use crate::promotion::desk::{Errand, StandbyDesk, time_of_day};
 use crate::promotion::record::Record;
 use crate::seed::StandbyRecord;
@@ -429,8 +429,8 @@ impl Driver {
                 connection.carry(frames, pass_on, || tell(Input::Arriving(link))).await
             };
             if let Err(error) = carried.await {
-                if let Some(Refused(why)) = error.get_ref().and_then(|it| it.downcast_ref()) {
-                    return tell(Input::Message(link, Signal::Refused(why.clone()).into()));
+                if let Some(why) = refusal_in(&error) {
+                    return tell(Input::Message(link, Signal::Refused(why).into()));
                 }
                 let has_hung_up = error.kind() == std::io::ErrorKind::UnexpectedEof;
                 let why = if has_hung_up { "it has hung up".to_owned() } else { error.to_string() };

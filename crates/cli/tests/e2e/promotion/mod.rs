@@ -277,6 +277,25 @@ async fn a_forced_promotion_that_was_interrupted_is_finished_by_the_next_and_exc
 }
 
 #[tokio::test]
+async fn a_forced_successor_of_one_voter_is_left_behind_if_the_region_returns() {
+    let mut cluster = Cluster::start(1, "").await;
+    let second: [Node; 3] = standbys(&cluster, "").await;
+    lose(&mut cluster, &second).await;
+    let order = run_until(&second, true, |it| matches!(it, Order::Begin { .. })).await;
+    let _ = give(&second[0], &order).await;
+    second[0].await_status("a voter", |it| it.role != Role::Standby).await;
+    for standby in &second[1..] {
+        standby.await_reason(&format!("{}: it is not serving", second[0].peer)).await;
+    }
+    cluster.nodes[0].start();
+    cluster.leader().await;
+    let revision = sell(&cluster.nodes[0], "slot", "ada").await;
+    assert_says(&promote(&second, "").await.unwrap_err(), "leave out s1");
+    assert_says(&promote(&second[1..], "").await.unwrap(), "Nothing is lost");
+    assert_eq!(owner(&second[1], "slot").await, Some(("ada".to_owned(), revision)));
+}
+
+#[tokio::test]
 async fn the_archive_decides_between_two_regions_and_halts_an_old_cluster_that_nobody_can_call() {
     let place = tempfile::tempdir().unwrap();
     let archive = place.path().join("archive").display().to_string();

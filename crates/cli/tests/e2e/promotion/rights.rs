@@ -3,14 +3,15 @@
 use std::fs;
 
 use rcgen::{CertificateParams, DnType, KeyPair};
+use tidemark_core::promotion::Order;
 
-use super::{lose, promote, standbys};
+use super::{await_applied, lose, promote, run_until, standbys};
 use crate::cluster::Cluster;
 use crate::node::Node;
 use crate::program::{assert_says, etcdctl, tidemark};
 use crate::sales::sell;
 use crate::standby::{peers, ready, start};
-use crate::tls::authority;
+use crate::tls::{Certificates, authority};
 use crate::users::{ROOT, as_root, with_users};
 
 #[tokio::test]
@@ -26,6 +27,38 @@ async fn a_standby_that_its_cluster_refuses_is_not_forced_and_nor_is_one_that_it
     assert_says(&promote(&second, "--accept-loss").await.unwrap_err(), "and refuses s1");
     assert_says(&promote(&chained, "--accept-loss").await.unwrap_err(), "and refuses s2");
     as_root(member, "put slot ada").await;
+}
+
+#[tokio::test]
+async fn a_standby_that_a_move_has_left_out_heeds_the_refusals_of_its_former_fellows() {
+    let cluster = Cluster::start(1, "").await;
+    let mut second: [Node; 2] = standbys(&cluster, "").await;
+    run_until(&second, false, |it| matches!(it, Order::HandOver(_))).await;
+    promote(&second[..1], "").await.unwrap();
+    await_applied(&second[1], sell(&second[0], "slot", "ada").await).await;
+    second[1].stop().await;
+    for arguments in ["user add root:r00t-secret", "auth enable"] {
+        etcdctl(&second[0].client, arguments).await.unwrap();
+    }
+    second[1].start();
+    assert_says(&promote(&second[1..], "--accept-loss").await.unwrap_err(), "and refuses s2");
+}
+
+#[tokio::test]
+async fn a_standby_that_distrusts_a_live_member_is_not_forced() {
+    let certificates = Certificates::new();
+    let cluster = Cluster::start(1, &certificates.as_peer("member")).await;
+    let (file, at) = (certificates.file_of("member"), &cluster.nodes[0].client);
+    let add =
+        format!("standby add s1 --endpoints {at} --peer-cert {} --shared-key", file.display());
+    tidemark(&add).await.unwrap();
+    let mut second: [Node; 1] = standbys(&cluster, &certificates.as_peer("member")).await;
+    second[0].stop().await;
+    let others = Certificates::new();
+    second[0].flags =
+        format!("--standby-of {} {}", peers(&cluster.nodes), others.as_peer("member"));
+    second[0].start();
+    assert_says(&promote(&second, "--accept-loss").await.unwrap_err(), "the old cluster is alive");
 }
 
 #[tokio::test]

@@ -292,10 +292,12 @@ impl PeerTls {
     pub(crate) fn explain_hang_up(&self, error: io::Error) -> io::Error {
         let credentials = self.0.as_ref().map(|shared| shared.borrow().clone());
         let Some((defect, own)) = credentials.and_then(|it| Some((it.defect()?, it))) else {
-            return explain_io(error);
+            return explain_distrust(error);
         };
         let path = own.files.cert.display();
-        io::Error::other(format!("it hangs up on this node's certificate, {path}: {defect}"))
+        io::Error::other(Distrust(format!(
+            "it hangs up on this node's certificate, {path}: {defect}"
+        )))
     }
 
     /// Shakes hands with a member that dialled us. The error gives the reason for a refusal.
@@ -382,7 +384,22 @@ async fn handshake<T>(shake: impl Future<Output = io::Result<T>>) -> io::Result<
     tokio::time::timeout(HANDSHAKE_TIMEOUT, shake)
         .await
         .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "the TLS handshake timed out"))?
-        .map_err(explain_io)
+        .map_err(explain_distrust)
+}
+
+/// What is inside the error of a connection on which either end has refused the other's certificate.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Distrust(pub String);
+
+fn explain_distrust(error: io::Error) -> io::Error {
+    use rustls::Error::{AlertReceived, InvalidCertificate};
+    match error.get_ref().and_then(|it| it.downcast_ref()) {
+        Some(inner @ (AlertReceived(_) | InvalidCertificate(_))) => {
+            io::Error::new(error.kind(), Distrust(explain(inner)))
+        }
+        _ => explain_io(error),
+    }
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]

@@ -88,7 +88,7 @@ impl World {
                 let region = if self.region == Up { self.rng.choice(others).unwrap() } else { Up };
                 self.set_region(region);
             }
-            11 => self.trim_old(),
+            11 => self.trim_logs(),
             12..14 => {
                 let loses_power = self.rng.bool();
                 self.crash(node, loses_power);
@@ -101,7 +101,7 @@ impl World {
 
     /// Ends all faults, and does what the manual says: names the standbys, adds `--accept-loss` only if the old cluster does not
     /// serve, and tries each way on that a refusal names.
-    fn finish_as_documented(&mut self, named: Vec<usize>, region: Region) -> Checked {
+    fn finish_as_documented(&mut self, named: &[usize], region: Region) -> Checked {
         (0..self.commands.len()).for_each(|it| self.kill_command(it));
         (0..STANDBYS).for_each(|it| self.start(it));
         self.set_region(region);
@@ -109,8 +109,14 @@ impl World {
         while !self.requests.is_empty() || self.now < self.region_since + 5000 {
             self.step_and_sell()?;
         }
-        let (mut said, mut untried) = (Vec::new(), vec![named]);
+        let (mut said, mut untried) = (Vec::new(), vec![named.to_vec()]);
         while self.winner().is_none() {
+            // Most standbys of an earlier planned run may have joined the forced successor, which can then only be finished.
+            let is_rival = |it: &String| it.contains("may still win");
+            if untried.is_empty() && self.old_serves() && said.iter().any(is_rival) {
+                self.set_region(Region::Off);
+                untried.push(named.to_vec());
+            }
             let Some(named) = untried.pop() else {
                 return Err(format!("no command finishes: {said:?}{}", self.describe()));
             };
@@ -210,9 +216,10 @@ fn run(seed: u64) -> Result<Option<bool>, String> {
         steps_left = if world.winner().is_some() { steps_left.min(300) } else { steps_left } - 1;
     }
     let winner = world.winner().map(|it| it.membership.continues().is_none());
-    let named = (0..STANDBYS).filter(|it| sets.iter().any(|set| set.contains(it))).collect();
+    let named: Vec<_> =
+        (0..STANDBYS).filter(|it| sets.iter().any(|set| set.contains(it))).collect();
     let region = [Region::Up, Region::Up, Region::Off, Region::Silent][world.rng.usize(..4)];
-    world.finish_as_documented(named, region).map(|()| winner)
+    world.finish_as_documented(&named, region).map(|()| winner)
 }
 
 #[test]
@@ -255,9 +262,9 @@ fn kill_at(
     if region == Region::Up && steps % 8 < 4 {
         world.set_region(region);
         (0..5).for_each(|_| world.sell());
-        world.trim_old();
+        world.trim_logs();
     }
-    world.finish_as_documented(THREE.to_vec(), region).map(|()| has_ended)
+    world.finish_as_documented(&THREE, region).map(|()| has_ended)
 }
 
 fn kill_at_every_step() -> Checked {
@@ -298,7 +305,7 @@ fn a_forced_run_that_is_refused_lifts_the_holds_of_an_earlier_one() {
     world.requests.clear();
     world.set_region(Region::Up);
     world.run_for(3000).unwrap();
-    world.trim_old();
+    world.trim_logs();
     let second = world.start_command(&THREE, true);
     world.run_until(second, |_| false).unwrap();
     let refusal = world.commands[second].outcome.clone().unwrap().unwrap_err();
@@ -313,12 +320,40 @@ fn a_standby_whose_fetch_is_lost_with_the_region_is_promoted() {
     let mut world = World::following(0, false);
     (0..STANDBYS).for_each(|it| world.crash(it, false));
     (0..5).for_each(|_| world.sell());
-    world.trim_old();
+    world.trim_logs();
     world.start(0);
     while world.nodes[0].host.fetch.is_none() {
         world.step().unwrap();
     }
-    assert_eq!(world.finish_as_documented(THREE.to_vec(), Region::Off), Ok(()));
+    assert_eq!(world.finish_as_documented(&THREE, Region::Off), Ok(()));
+}
+
+#[test]
+fn a_standby_that_is_still_taking_a_live_clusters_entries_is_not_forced() {
+    let mut world = World::following(0, false);
+    world.is_narrow = true;
+    world.run_for(25_000).unwrap();
+    let command = world.start_command(&[0], true);
+    assert_eq!(world.run_until(command, |_| false), Ok(()));
+    assert!(world.old_serves());
+}
+
+#[test]
+fn a_voter_that_missed_the_last_entry_fetches_from_a_successor_that_needs_it_for_a_leader() {
+    let mut world = World::following(0, false);
+    let command = world.start_command(&THREE, false);
+    world.run_until(command, |it| matches!(it, Order::HandOver(_))).unwrap();
+    world.crash(2, false);
+    world.run_until(command, |_| false).unwrap();
+    world.run_for(2000).unwrap();
+    world.trim_logs();
+    world.set_region(Region::Off);
+    for node in [1, 3, 4] {
+        world.crash(node, false);
+    }
+    world.start(2);
+    world.run_for(30_000).unwrap();
+    assert_eq!(world.nodes[2].seat, world.winner().unwrap().membership.cluster_id());
 }
 
 /// Whether the mutant fails a run that passes without it.

@@ -76,6 +76,8 @@ pub struct World {
     pub requests_made: usize,
     /// One order in so many is delayed by seconds, is repeated, or finds the archive silent. With zero, none is.
     pub mishaps: u32,
+    /// Whether a source's later standings wait behind a large message.
+    pub is_narrow: bool,
 }
 
 /// Sends a message through its encoding.
@@ -122,6 +124,7 @@ impl World {
             requests: BTreeMap::new(),
             requests_made: 0,
             mishaps: 0,
+            is_narrow: false,
         };
         (0..STANDBYS).for_each(|it| world.start(it));
         world
@@ -174,9 +177,10 @@ impl World {
         }
     }
 
-    pub fn trim_old(&mut self) {
-        let old = self.old();
-        old.base = old.last();
+    pub fn trim_logs(&mut self) {
+        for cluster in self.clusters.values_mut().filter(|it| it.has_served) {
+            cluster.base = cluster.last();
+        }
     }
 
     pub fn start(&mut self, number: usize) {
@@ -268,7 +272,8 @@ impl World {
         is_up.then_some(())?;
         let (mut standing, base, through) = if let Some(id) = self.cluster_of(node) {
             let cluster = &self.clusters[&id];
-            if id == OLD && self.winner().is_some() && !cluster.has_ended() {
+            let may_be_given_up = !cluster.has_served && cluster.membership.continues().is_none();
+            if may_be_given_up || id == OLD && self.winner().is_some() && !cluster.has_ended() {
                 return Some(Err(NOT_SERVING));
             } else if id == OLD && self.region == Region::Refusing {
                 return Some(Err("it is not admitted"));
@@ -338,7 +343,12 @@ impl World {
         };
         if told_at.is_none_or(|it| it + 500 <= self.now) {
             self.links.get_mut(&number).unwrap().told_at = Some(self.now);
-            self.reply(number, Signal::Standing(standing.clone()));
+            if told_at.is_none() || !self.is_narrow {
+                self.reply(number, Signal::Standing(standing.clone()));
+            } else {
+                let id = self.links[&number].id;
+                self.nodes[standby].host.tell(Input::Arriving(id));
+            }
         }
         let link = self.links.get_mut(&number).unwrap();
         let (mut feed, arrived) =
