@@ -582,6 +582,10 @@ impl<C: Client> Standby<C> {
     }
 
     fn halt_for_cluster(&mut self, link: LinkId, theirs: u64) {
+        // The entries that it has yet to apply may take it to that very cluster.
+        if self.is_following() && self.applied < self.chain.last().index {
+            return self.close(link, "it belongs to another cluster");
+        }
         let address = &self.config.sources[self.sources.source_of(link).expect("it is open")];
         let ours = self.cluster_id.unwrap_or_default();
         self.halt(&format!(

@@ -59,7 +59,7 @@ async fn the_claim_of_a_forced_run_that_was_killed_halts_nobody() {
 }
 
 #[tokio::test]
-async fn a_planned_run_keeps_a_forced_one_ofother_standbys_out() {
+async fn a_planned_run_keeps_a_forced_one_of_other_standbys_out() {
     let (mut cluster, regions, _place) = archived::<2>().await;
     run_until(&regions[..1], false, |it| matches!(it, Order::HandOver(_))).await;
     lose(&mut cluster, &regions).await;

@@ -392,14 +392,11 @@ async fn handshake<T>(shake: impl Future<Output = io::Result<T>>) -> io::Result<
 #[error("{0}")]
 pub(crate) struct Distrust(pub String);
 
+/// The dialler has put its error into words already. Each explanation of a refused certificate has that word, and no other does.
 fn explain_distrust(error: io::Error) -> io::Error {
-    use rustls::Error::{AlertReceived, InvalidCertificate};
-    match error.get_ref().and_then(|it| it.downcast_ref()) {
-        Some(inner @ (AlertReceived(_) | InvalidCertificate(_))) => {
-            io::Error::new(error.kind(), Distrust(explain(inner)))
-        }
-        _ => explain_io(error),
-    }
+    let error = explain_io(error);
+    let why = error.to_string();
+    if why.contains("certificate") { io::Error::new(error.kind(), Distrust(why)) } else { error }
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]

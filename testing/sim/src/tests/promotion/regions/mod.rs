@@ -356,8 +356,43 @@ fn a_voter_that_missed_the_last_entry_fetches_from_a_successor_that_needs_it_for
     assert_eq!(world.nodes[2].seat, world.winner().unwrap().membership.cluster_id());
 }
 
+/// A planned run of three standbys hands over, and the region is lost before they have the last entry. The other two are forced.
+fn forced_beside_a_move() -> Checked {
+    let mut world = World::following(0, true);
+    let planned = world.start_command(&THREE, false);
+    world.run_until(planned, |it| matches!(it, Order::HandOver(_)))?;
+    world.crash(3, false);
+    world.crash(4, false);
+    while !world.old().has_ended() {
+        world.step()?;
+    }
+    while world.nodes[0].saved.begun().is_none() {
+        world.step()?;
+    }
+    THREE.into_iter().for_each(|it| world.crash(it, false));
+    world.set_region(Region::Off);
+    world.start(3);
+    world.start(4);
+    let forced = world.start_command(&[3, 4], true);
+    world.run_until(forced, |_| false)?;
+    THREE.into_iter().for_each(|it| world.start(it));
+    world.run_for(20_000)
+}
+
+#[test]
+fn the_archive_keeps_a_forced_run_from_serving_beside_a_planned_one() {
+    assert_eq!(forced_beside_a_move(), Ok(()));
+}
+
 /// Whether the mutant fails a run that passes without it.
 pub fn runs_notice(mutant: Mutant) -> bool {
+    if matches!(
+        mutant,
+        Mutant::MoveWithoutReservation | Mutant::ClaimFromRival | Mutant::PledgeBesideRival
+    ) {
+        let _activation = activate(Some(mutant));
+        return forced_beside_a_move().is_err_and(|why| why == "two successors serve");
+    }
     let fails = |seed: u64, mutant| {
         let _activation = activate(mutant);
         run(seed).inspect_err(|why| eprintln!("seed {seed}: {why}")).is_err()
