@@ -65,4 +65,9 @@ a field of a standby's call that earlier releases send as zero and ignore, and t
 If most standbys of an earlier planned run have joined a forced successor that never served, the others cannot be moved or released by themselves: they cannot know that the planned one is dead.
 The old cluster serves meanwhile, and the forced promotion can be finished once that is stopped.
 
+The model's search of two commands has up to 1.4 million states. That of three was stopped after 400 s on a busy machine, unfinished and without a violation.
+
+With `MOVED=1`, 55 of 62 outside cases of crashes, lost logs and `recover` passed on a cluster that had just been moved. One needs another build. Six need a log that begins at the first
+entry or lies in one segment, which a former standby's does not: five fail in their set-up, and in `recover-refuses-a-whole-log` the preview names a missing span, which the case does not expect.
+
 The model was changed first. The simulator was written beside the new code, and each bug was then put back as a mutant.

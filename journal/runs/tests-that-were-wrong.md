@@ -1142,3 +1142,16 @@ That reader also widened the margins of the fleet's test and of `a_dark_site_tha
 
 In seed 60750, a relaxed leader proposed an entry and gave it up 5 µs later, since three of its voters were in doubt. The other four wrote it, and committed it among themselves. The leader's append still reached its disk just before the cut did, so the check of survivors said that a sound disk had dropped a committed entry.
 That leader had never acknowledged the entry. The check now passes over a copy whose cut was submitted before it was written, until it is appended again. A copy that was written first counts as before.
+
+## Promotions with a region that returns
+
+[The new rules](../decisions/740-a-promotion-is-one-state-machine.md) let the old cluster return, which these tests had assumed away. A second reader called three of them weaker.
+
+| Test | What changed | Now |
+|---|---|---|
+| The simulator's `rivals`, now `regions` | It runs real standbys. It had 1,500 seeds for 6,000, and let any advice finish | It has 6,000 again. If every run has named the same standbys and the old cluster does not serve, the same command must finish, as before. Only beside a live cluster, or with several sets, may it follow advice |
+| The model's `CannotFinish` | It could leave out standbys, and was not checked once a successor served | As strict as before while the old cluster has no leader. It may leave out a voter only beside a live cluster, where it was not checked at all |
+| `the_winner_refuses_the_late_order_of_a_loser` | Only the leader gets the loser's order, and followers get the winner's own | Still weaker. Members forward the change in the bytes of version 12, which name no predecessor, so the feed of the first member checks it. `RelayToAnyCluster` and `promotion-late-order-of-a-loser` cover that |
+| `a_slow_planned_run_lifts_no_hold_of_a_forced_one` | It is gone, with its mutant | A planned run now lifts those holds on purpose. The halt that it guarded against is `AnnounceUnservedSuccessor`, and `the_claim_of_a_forced_run_that_was_killed_halts_nobody` |
+| `the_archive_decides_between_two_regions_*` | It waits until the archive has a sale | Narrower: an empty store decides nothing, and the command says so |
+| `promotion-restores` | Its standbys are forced without the archive | They would otherwise keep the sale that the case needs to be lost |

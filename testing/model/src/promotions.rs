@@ -411,8 +411,8 @@ impl Promotions {
         Some(())
     }
 
-    /// Whether one more command, after all others have been killed, makes a cluster of all its standbys. It names the same ones,
-    /// or leaves out those that have joined a successor. It has `--accept-loss` only if the old cluster has no leader.
+    /// Whether one more command, after all others have been killed, makes a cluster of all its standbys. If the old cluster has no
+    /// leader, it names the same ones, and has `--accept-loss`. Otherwise it may leave out those that have joined a successor.
     fn can_finish(self, state: &State, all: Set) -> bool {
         let again = COMMANDS_MAX;
         let finishes = |standbys: Set| {
@@ -430,7 +430,8 @@ impl Promotions {
             state.serving().any(|it| state.joiners(it) & standbys == standbys)
         };
         let is_free = |it: &usize| state.standbys[*it].joined.is_none();
-        finishes(all) || finishes(members(all).filter(is_free).map(|it| 1 << it).sum())
+        let free = members(all).filter(is_free).map(|it| 1 << it).sum();
+        finishes(all) || state.has_leader() && finishes(free)
     }
 }
 
@@ -441,7 +442,7 @@ impl Searchable for Promotions {
         let first = state.serving().next();
         let mut joined = state.standbys.iter().filter(|it| first.is_some() && it.joined == first);
         let entries = joined.next().map(|it| it.entries);
-        let is_stuck = |standbys| first.is_none() && !self.can_finish(state, standbys);
+        let is_stuck = |standbys| !self.can_finish(state, standbys);
         if state.serving().any(|it| Some(it) != first) {
             Some(Violation::TwoWinners)
         } else if joined.any(|it| Some(it.entries) != entries) {

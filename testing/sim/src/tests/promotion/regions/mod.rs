@@ -15,7 +15,7 @@ use tidemark_mutant::{Mutant, activate};
 use self::clusters::STANDBYS;
 use self::world::{Checked, Region, STEP_MILLIS, World};
 
-const SEEDS: u64 = 1500;
+const SEEDS: u64 = 6000;
 const THREE: [usize; 3] = [0, 1, 2];
 
 impl World {
@@ -136,6 +136,13 @@ impl World {
                 }
                 Err(why) => why,
             };
+            let names_same = |it: &commands::Command| {
+                it.standbys.len() == named.len()
+                    && named.iter().all(|node| it.standbys.contains(node))
+            };
+            if !was_alive && self.winner().is_none() && self.commands.iter().all(names_same) {
+                return Err(format!("the same command does not finish: {why}{}", self.describe()));
+            }
             let advice = why.split_once("leave out ").map(|it| it.1);
             let outsiders =
                 why.split_once("the disk of ").and_then(|it| it.1.split(" is not").next());
@@ -356,20 +363,21 @@ fn a_voter_that_missed_the_last_entry_fetches_from_a_successor_that_needs_it_for
     assert_eq!(world.nodes[2].seat, world.winner().unwrap().membership.cluster_id());
 }
 
-/// A planned run of three standbys hands over, and the region is lost before they have the last entry. The other two are forced.
+/// A planned run of three standbys hands over, and the region is lost. The other two lack the last entry, and are forced.
 fn forced_beside_a_move() -> Checked {
     let mut world = World::following(0, true);
     let planned = world.start_command(&THREE, false);
     world.run_until(planned, |it| matches!(it, Order::HandOver(_)))?;
     world.crash(3, false);
     world.crash(4, false);
-    while !world.old().has_ended() {
+    while THREE.iter().any(|it| world.nodes[*it].is_up) {
         world.step()?;
+        for node in THREE {
+            if world.nodes[node].is_up && world.nodes[node].saved.begun().is_some() {
+                world.crash(node, false);
+            }
+        }
     }
-    while world.nodes[0].saved.begun().is_none() {
-        world.step()?;
-    }
-    THREE.into_iter().for_each(|it| world.crash(it, false));
     world.set_region(Region::Off);
     world.start(3);
     world.start(4);
@@ -384,18 +392,36 @@ fn the_archive_keeps_a_forced_run_from_serving_beside_a_planned_one() {
     assert_eq!(forced_beside_a_move(), Ok(()));
 }
 
+/// The last standby lists only other standbys, and the members refuse those.
+fn forced_behind_refused_standbys() -> Checked {
+    let mut world = World::following(4, false);
+    world.set_region(Region::Refusing);
+    world.run_for(10_000)?;
+    let command = world.start_command(&[STANDBYS - 1], true);
+    world.run_until(command, |_| false)
+}
+
+#[test]
+fn a_standby_that_only_refused_ones_feed_is_not_forced() {
+    assert_eq!(forced_behind_refused_standbys(), Ok(()));
+}
+
 /// Whether the mutant fails a run that passes without it.
 pub fn runs_notice(mutant: Mutant) -> bool {
-    if matches!(
-        mutant,
-        Mutant::MoveWithoutReservation | Mutant::ClaimFromRival | Mutant::PledgeBesideRival
-    ) {
+    let scenario: Option<fn() -> Checked> = match mutant {
+        Mutant::MoveWithoutReservation | Mutant::ClaimFromRival | Mutant::PledgeBesideRival => {
+            Some(forced_beside_a_move)
+        }
+        Mutant::AskOnlyListedSources => Some(forced_behind_refused_standbys),
+        _ => None,
+    };
+    if let Some(scenario) = scenario {
         let _activation = activate(Some(mutant));
-        return forced_beside_a_move().is_err_and(|why| why == "two successors serve");
+        return scenario().inspect_err(|why| eprintln!("{why}")).is_err();
     }
     let fails = |seed: u64, mutant| {
         let _activation = activate(mutant);
         run(seed).inspect_err(|why| eprintln!("seed {seed}: {why}")).is_err()
     };
-    (0..20 * SEEDS).find(|seed| fails(*seed, Some(mutant))).is_some_and(|seed| !fails(seed, None))
+    (0..SEEDS).find(|seed| fails(*seed, Some(mutant))).is_some_and(|seed| !fails(seed, None))
 }
