@@ -59,11 +59,9 @@ a field of a standby's call that earlier releases send as zero and ignore, and t
 - The simulator passed a refusal on as a message, and the real dial as an error. So the case of the refused standby still failed on real processes, and has an end-to-end test.
 - A standby first guessed from a source's log whether its forced successor had ever served. That also fitted a planned successor with a trimmed log and no leader. Only the voter knows, so it now refuses to feed.
 - A sign was first let grow old by the clock alone, which runs while a process is suspended.
+- Seed 27,938 left held standbys that no run could move. That was first put down to a planned run's pledge, and taken for unfixable. The test that was to show it passed. The pledge was that of a run which only finished a forced successor, and such a one now binds nobody.
 
-## What is left
-
-If most standbys of an earlier planned run have joined a forced successor that never served, the others cannot be moved or released by themselves: they cannot know that the planned one is dead.
-The old cluster serves meanwhile, and the forced promotion can be finished once that is stopped.
+## What was checked
 
 The model's search of two commands has up to 1.4 million states. That of three was stopped after 400 s on a busy machine, unfinished and without a violation.
 

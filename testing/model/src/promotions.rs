@@ -152,7 +152,7 @@ struct Standby {
     hold: Option<u8>,
     /// The commands that have told it of a successor of their own.
     fresh_starts: Set,
-    /// Those that have told it of any.
+    /// Those that have told it of any, but for one that only finishes a forced successor.
     told_by: Set,
     joined: Option<Successor>,
 }
@@ -342,7 +342,9 @@ impl Promotions {
                 Successor::Forced(_, it) if !self.has(Mutant::FollowWhilePledged) => Some(it),
                 _ => None,
             };
-            state.standbys[at].told_by |= 1 << number;
+            if !matches!(state.commands[number].found, Some(Successor::Forced(..))) {
+                state.standbys[at].told_by |= 1 << number;
+            }
             if state.commands[number].found.is_none() {
                 state.standbys[at].fresh_starts |= 1 << number;
             }

@@ -197,7 +197,9 @@ impl Candidacy {
     /// Raises or lifts the hold, for the run that it [obeys](Self::obeyed). A late order lowers none.
     pub(crate) fn follow(&mut self, until: Option<Index>, starts_afresh: bool) {
         assert!(self.begun().is_none(), "a voter follows nobody");
-        if std::mem::take(&mut self.is_latest_idle) {
+        // A run that finishes a forced successor makes none, and the pledge to that one's maker binds already.
+        let only_finishes = until.is_some() && !starts_afresh;
+        if !only_finishes && std::mem::take(&mut self.is_latest_idle) {
             let latest = self.pledges.pop().expect("it obeys a run");
             self.pledges.retain(|it| !latest.stands_in_for(it));
             self.pledges.push(latest);

@@ -30,7 +30,7 @@ pub struct Request {
     round: u64,
     /// Among the command's standbys.
     place: usize,
-    node: usize,
+    pub node: usize,
     pub order: Order,
     progress: Progress,
     pub due_at: u64,

@@ -111,12 +111,6 @@ impl World {
         }
         let (mut said, mut untried) = (Vec::new(), vec![named.to_vec()]);
         while self.winner().is_none() {
-            // Most standbys of an earlier planned run may have joined the forced successor, which can then only be finished.
-            let is_rival = |it: &String| it.contains("may still win");
-            if untried.is_empty() && self.old_serves() && said.iter().any(is_rival) {
-                self.set_region(Region::Off);
-                untried.push(named.to_vec());
-            }
             let Some(named) = untried.pop() else {
                 return Err(format!("no command finishes: {said:?}{}", self.describe()));
             };
@@ -383,7 +377,9 @@ fn forced_beside_a_move() -> Checked {
     world.start(4);
     let forced = world.start_command(&[3, 4], true);
     world.run_until(forced, |_| false)?;
-    THREE.into_iter().for_each(|it| world.start(it));
+    for node in THREE {
+        world.start(node);
+    }
     world.run_for(20_000)
 }
 
@@ -404,6 +400,21 @@ fn forced_behind_refused_standbys() -> Checked {
 #[test]
 fn a_standby_that_only_refused_ones_feed_is_not_forced() {
     assert_eq!(forced_behind_refused_standbys(), Ok(()));
+}
+
+/// The second run names three standbys of five, and two of those have joined.
+#[test]
+fn a_run_that_only_finishes_a_forced_successor_keeps_no_later_one_out() {
+    let mut world = World::following(0, false);
+    world.set_region(Region::Off);
+    for named in [&[0, 1, 2, 3, 4][..], &THREE] {
+        let forced = world.start_command(named, true);
+        world.run_until(forced, |it| matches!(it, Order::Begin { .. })).unwrap();
+        world.kill_command(forced);
+        world.requests.retain(|_, it| it.node < 2);
+        world.run_for(2000).unwrap();
+    }
+    assert_eq!(world.finish_as_documented(&[0, 1, 2, 3, 4], Region::Up), Ok(()));
 }
 
 /// Whether the mutant fails a run that passes without it.
