@@ -372,6 +372,9 @@ These record measurements and test runs in the order in which they were made, th
 | [The promotion's state machine](runs/attack-on-the-promotions-state-machine.md) | Three holes in the gate, and one hang. |
 | [The reworked archive](runs/attack-on-the-reworked-archive.md) | Eight finds. No export by revision was wrong. |
 | [The rule for two copies](runs/attack-on-the-rule-for-two-copies.md) | Two ways to sell a slot twice, and two minor hangs. |
+| [The evidence outside the disks](runs/attack-on-the-evidence-outside-the-disks.md) | Three gaps in that protection, and three new waits or costs. |
+| [Volumes, relayed replies and a store's certificates](runs/attack-on-volumes-replies-and-certificates.md) | Four finds, of which two are fixed. |
+| [What the fixes after `5ba7ec97` cost](runs/cost-of-the-fixes-after-5ba7ec97.md) | No cost showed, but only one round of four was quiet. |
 | [The model's searches](runs/model-searches.md) | The states that each visited, and the rules that no model covers. |
 | [The log's figures, run by run](runs/the-logs-figures.md) | Every run behind the medians in the manual. |
 | [An attack on fetched states and the challenge](runs/attack-on-evidence.md) | No false alarm, and no leak of the secret. One fork that was called undetectable is an open bug again. |

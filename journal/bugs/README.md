@@ -8,14 +8,14 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 | Cause | Bugs |
 |---|---|
-| [An old, copied or empty disk was believed](#an-old-copied-or-empty-disk-was-believed) | 71 |
+| [An old, copied or empty disk was believed](#an-old-copied-or-empty-disk-was-believed) | 73 |
 | [Damage or an error was taken for absence, or cost more than it had to](#damage-or-an-error-was-taken-for-absence-or-cost-more-than-it-had-to) | 52 |
-| [A check was too weak, or missing](#a-check-was-too-weak-or-missing) | 28 |
+| [A check was too weak, or missing](#a-check-was-too-weak-or-missing) | 29 |
 | [Steps were made durable in the wrong order, or not at all](#steps-were-made-durable-in-the-wrong-order-or-not-at-all) | 34 |
 | [What one path knew did not reach another](#what-one-path-knew-did-not-reach-another) | 41 |
 | [Two calls or messages crossed](#two-calls-or-messages-crossed) | 38 |
 | [A name or an address was taken for an identity](#a-name-or-an-address-was-taken-for-an-identity) | 23 |
-| [A right, a certificate or a secret was mishandled](#a-right-a-certificate-or-a-secret-was-mishandled) | 41 |
+| [A right, a certificate or a secret was mishandled](#a-right-a-certificate-or-a-secret-was-mishandled) | 42 |
 | [Memory or work had no bound, or the wrong one](#memory-or-work-had-no-bound-or-the-wrong-one) | 59 |
 | [Room on the disk was guessed](#room-on-the-disk-was-guessed) | 30 |
 | [One slow or stuck thing held up others](#one-slow-or-stuck-thing-held-up-others) | 41 |
@@ -38,6 +38,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [A hung disk, or a failed vote log, kept its lease](a-hung-disk-kept-its-lease.md)
 - [A hung original woke with its lease, and sold again beside its adopted copy](a-hung-original-woke-with-its-lease.md)
 - [A state's volume that was mounted late hid acknowledged sales](a-late-state-volume-hid-sales.md)
+- [Files under the state's mount point hid its missing volume](a-leftover-state-hid-a-missing-volume.md)
 - [A lost mount went unnoticed by a backup, or behind a leftover](a-lost-mount-went-unnoticed.md)
 - [One virtual machine that was restored with its memory lost acknowledged writes](a-machine-restored-with-its-memory-loses-writes.md)
 - [A relaxed cluster gave up writes that a moved directory held](a-moved-directory-counted-as-lost.md)
@@ -95,6 +96,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [The fix for a restored leader's fork brought four bugs](the-comparison-of-entries-had-bugs-of-its-own.md)
 - [The raft-rs example of version 0.1 hangs at a replacement](the-old-raft-rs-example-hangs-at-a-replacement.md)
 - [The openraft gate waited for a log that was in doubt](the-openraft-gate-waited-for-a-log-in-doubt.md)
+- [Three gaps in the evidence that is kept outside the disks](three-gaps-in-the-evidence-outside-the-disks.md)
 - [Two old disks lost a write although its third holder was up](two-old-disks-outvoted-a-third-that-was-up.md)
 - [A quorum of two voters and a quorum of three shared only an old disk](two-voters-and-three-shared-only-an-old-disk.md)
 - [Two voters elected a leader without the third that they had promoted](two-voters-forgot-their-third.md)
@@ -182,6 +184,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [`recover` joined a state to the log of another cluster](recover-joined-a-state-to-another-clusters-log.md)
 - [`recover` could take heavy damage for one flipped bit](recover-took-noise-for-one-flipped-bit.md)
 - [Short values, keys and revisions in memory were served without a check](short-values-in-memory-were-not-checked.md)
+- [The first gate before a forced promotion had three holes, and kept a late voter out](the-first-gate-of-forced-promotions-had-holes.md)
 - [The salvage invented an entry](the-salvage-invented-an-entry.md)
 - [The scrub skipped the lists of values and of damage](the-scrub-skipped-the-lists.md)
 - [Values in memory were served, and saved, without a check](values-in-memory-were-not-checked.md)
@@ -353,6 +356,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [A seed refused the members that had once been standbys](a-seed-refused-members-that-had-been-standbys.md)
 - [`init --from-seed` took root's login with an application's certificate](a-seed-took-root-for-the-operator.md)
 - [A standby's certificate took a member's seat](a-standbys-certificate-took-a-members-seat.md)
+- [A store's own certificate could sign for other hosts](a-stores-certificate-could-sign-others.md)
 - [A successor under a new members' authority halts no old node](a-successor-under-a-new-authority-halts-nobody.md)
 - [A token never expired on its connection](a-token-never-expired-on-its-connection.md)
 - [A client with a token or a certificate could not make a large delete](a-user-could-not-make-a-large-delete.md)

@@ -17,12 +17,19 @@ All ran real processes, on a machine that was overloaded most of the time.
 | The fixes of [promotions](attack-on-the-promotions-state-machine.md) | 4 |
 | The fixes of [the archive](attack-on-the-reworked-archive.md) | 8 |
 | The fix for [two copies of a disk](attack-on-the-rule-for-two-copies.md) | 4 |
+| The fixes by [evidence outside the disks](attack-on-the-evidence-outside-the-disks.md) | 6 |
+| The later fixes of [volumes, replies and certificates](attack-on-volumes-replies-and-certificates.md) | 4 |
 
 Every tester of a fix found something, and about a third of those finds were caused by the fix. So the latest fixes should be expected to have bugs too.
 
 ## What is left
 
 **Bugs without an expected failure.** [The known issues](../../docs/known-issues.md) mark them with "None".
+
+**Losses with a fix left to try**
+- Old logs beside later states, among several voters: have an install wait until its index is saved. The first attempt did not wait, and stopped clusters after a power cut.
+- A restored node forgets the archive's evidence at a restart: save that evidence, or look at each start.
+- Pruning beside a rotten base, and an archive under a mount point that was away at the start.
 
 **Not attempted**
 - The other causes of nodes that wait beside different bad entries, and the two voters of a `member update` among three.
@@ -33,7 +40,10 @@ Every tester of a fix found something, and about a third of those finds were cau
 - The end-to-end tests have not been run five times in a row beside a busy machine. `assert_undisturbed` still fails if a node stands still for an election timeout.
 - The main job has not been run through a rolling upgrade.
 - `make upgrade-test` fails at its large scale with "rewrote files", since a table is replaced just after a start. It does so from this program to itself too. The cause is unconfirmed: a compaction may simply be due. The stored clusters of `5ba7ec97` pass that check.
-- The simulator's check of the archive's gaps excuses members on a narrow link.
+- The outside rig deletes the machines' recorded commits at a power cut, so few cases could see a false wait that those cause. 48 cases passed once without that.
+- `proclamations-starve-a-resign` and `the_winner_refuses_the_late_order_of_a_loser` demand less than they did.
+- The longest search of the promotions' model was stopped unfinished after 400 s. `make faults` has not been run. The archive's speed has not been measured again, and [the main job's](cost-of-the-fixes-after-5ba7ec97.md) only on a noisy host.
+- On a cluster that has just been moved (`MOVED=1`), 6 of 62 cases fail, apparently because they need a log that begins at entry 1.
 
 **Leads**
 - A relaxed leader gives up proposals by its members' statuses, which can be older than their logs. [One seed](tests-that-were-wrong.md#an-entry-that-was-given-up-before-it-was-written) showed the others committing such an entry. Nothing was lost.
@@ -42,4 +52,5 @@ Every tester of a fix found something, and about a third of those finds were cau
 - Under openraft, `accept_loss` goes on without the log's membership if a read fails. A standby that has appended since it lost its end forgets how far it had been.
 - Failed reads and hung fsyncs are not in the adapters' random histories, and no test mounts a volume under a standby.
 - A write that a standby has passed to its source is not cancelled there.
+- A forced promotion waits out its timeout if the old cluster returns just as it begins. A planned one stores no reservation beside a standby of 0.2. A `member remove` that times out can take a member's admission as a standby. A forced run of 0.2 that was killed midway counts as a rival until its `PROMOTION` files are deleted.
 - Each tester's page has more.

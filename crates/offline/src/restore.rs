@@ -235,7 +235,8 @@ impl Marker {
             if is_resumed {
                 return Err(NodeError::Refused(format!(
                     "{} holds data that the unfinished restore has not put there, so nothing has been changed. If the \
-                     node's own volumes have been mounted since, delete only {} and start the node",
+                     node's own volumes have been mounted since, delete only {} and start the node. If an earlier \
+                     release began this restore, finish it with that release, or begin again in an empty directory",
                     dir.display(),
                     path.display()
                 )));

@@ -77,7 +77,9 @@ pub(crate) fn waiting(
                 Waiting::BehindRecord { members }
             }
             Waiting::Election if !awaited.is_empty() && cx.now >= cx.config.listen_ticks => {
-                Waiting::MayNotBeAlone { awaited: awaited.into_iter().cloned().collect() }
+                let waiting =
+                    Waiting::MayNotBeAlone { awaited: awaited.into_iter().cloned().collect() };
+                known_commit::lacked_by_all(cx).map_or(waiting, Waiting::BehindCommit)
             }
             Waiting::Election if cx.me().is_none() => Waiting::Joining,
             Waiting::Election => (known_commit::lacked_by_all(cx).map(Waiting::BehindCommit))

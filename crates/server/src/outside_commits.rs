@@ -8,6 +8,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Buf;
@@ -46,12 +47,15 @@ impl Errand {
 pub(crate) struct CommitFile {
     path: PathBuf,
     written: Option<(KnownCommit, Instant)>,
+    /// Whether the last write has failed.
+    has_failed: Arc<AtomicBool>,
     errand: Errand,
 }
 
 impl CommitFile {
     pub fn beside(record: &Path) -> Self {
-        Self { path: record.with_extension("commit"), written: None, errand: Errand::default() }
+        let path = record.with_extension("commit");
+        Self { path, written: None, has_failed: Arc::default(), errand: Errand::default() }
     }
 
     pub fn read(&self) -> Option<KnownCommit> {
@@ -65,12 +69,24 @@ impl CommitFile {
     /// Takes what the machine should record now, if anything. This never waits.
     pub fn tick(&mut self, commit: Option<KnownCommit>, now: Instant) {
         let is_due = |commit: &KnownCommit| {
-            self.written.is_none_or(|(last, at)| last != *commit && now >= at + RECORD_INTERVAL)
+            self.written.is_none_or(|(last, at)| {
+                (last != *commit || self.has_failed.load(Relaxed)) && now >= at + RECORD_INTERVAL
+            })
         };
         let Some(commit) = commit.filter(is_due) else { return };
-        let path = self.path.clone();
-        // The record in the same folder warns if that cannot be written.
-        if self.errand.begin(move || drop(write(&path, commit))) {
+        let (path, has_failed) = (self.path.clone(), Arc::clone(&self.has_failed));
+        let record = move || {
+            let outcome = write(&path, commit);
+            if !has_failed.swap(outcome.is_err(), Relaxed)
+                && let Err(why) = outcome
+            {
+                tracing::warn!(
+                    "cannot write {}: {why}. Until that works, this machine cannot show that its volume was rolled back",
+                    path.display()
+                );
+            }
+        };
+        if self.errand.begin(record) {
             self.written = Some((commit, now));
         }
     }
@@ -151,6 +167,16 @@ mod tests {
         assert_eq!(tick(file, Some(6), now), Some(commit(5)));
         assert_eq!(tick(file, None, now + RECORD_INTERVAL), Some(commit(5)));
         assert_eq!(tick(file, Some(9), now + RECORD_INTERVAL), Some(commit(9)));
+    }
+
+    #[test]
+    fn a_write_that_has_failed_is_repeated_although_the_commit_stays() {
+        let (dir, now) = (tempfile::tempdir().unwrap(), Instant::now());
+        let file = &mut CommitFile::beside(&dir.path().join("volume-1"));
+        fs::create_dir(&file.path).unwrap();
+        assert_eq!(tick(file, Some(5), now), None);
+        fs::remove_dir(&file.path).unwrap();
+        assert_eq!(tick(file, Some(5), now + RECORD_INTERVAL), Some(commit(5)));
     }
 
     #[test]

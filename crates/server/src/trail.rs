@@ -105,6 +105,9 @@ impl Block {
 
 fn keep(path: &Path, owner: TrailOwner, first: Index, mut bytes: &[u8]) -> io::Result<()> {
     let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)?;
+    // The node's own account of room covers only the volumes of the log and the state.
+    let volume = rustix::fs::fstatvfs(&file)?;
+    make_way(&file, volume.f_bavail.saturating_mul(volume.f_frsize))?;
     let (mut number, mut at) = place_of(first.0);
     let origin = Block::at(&file, owner, 0).map(|it| it.number).filter(|it| *it <= number);
     let origin = origin.map_or_else(|| file.set_len(0).map(|()| number), Ok)?;
@@ -117,6 +120,11 @@ fn keep(path: &Path, owner: TrailOwner, first: Index, mut bytes: &[u8]) -> io::R
         (number, at, bytes) = (number + 1, 0, rest);
     }
     Ok(())
+}
+
+/// Empties the file once it is larger than what its volume has left.
+fn make_way(file: &File, free_bytes: u64) -> io::Result<()> {
+    if file.metadata()?.len() > free_bytes { file.set_len(0) } else { Ok(()) }
 }
 
 fn read(path: &Path, owner: TrailOwner, through: Index) -> TrailBytes {
@@ -170,6 +178,16 @@ mod tests {
         assert_eq!(read(&path, OWNER, Index(EDGE + 1)), [0, 0, 0, 1, 2, 3, 0, 0]);
         keep(&path, other, Index(EDGE), &[8]).unwrap();
         assert_eq!(read(&path, other, Index(EDGE)), [0, 0, 0, 0, 0, 0, 0, 8]);
+    }
+
+    #[test]
+    fn the_file_takes_no_more_than_it_leaves_free() {
+        let (_dir, path) = kept();
+        let file = OpenOptions::new().write(true).open(&path).unwrap();
+        for (free_blocks, kept_blocks) in [(2, 2), (1, 0)] {
+            make_way(&file, free_blocks * BLOCK_BYTES as u64).unwrap();
+            assert_eq!(file.metadata().unwrap().len(), kept_blocks * BLOCK_BYTES as u64);
+        }
     }
 
     #[test]

@@ -43,7 +43,7 @@ pub(super) fn tls_config(variables: &Variables, checks: bool) -> ClientConfig {
     #[allow(deprecated, reason = "it is the provider that the server has")]
     let (provider, mut roots) =
         (Arc::new(rustls::crypto::ring::default_provider()), RootCertStore::empty());
-    roots.add_parsable_certificates(trusted.iter().cloned());
+    roots.add_parsable_certificates(trusted.iter().filter(|it| may_sign(it)).cloned());
     let trust = Trust { provider: provider.clone(), roots, trusted, unread, checks };
     let builder =
         ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
@@ -61,7 +61,15 @@ struct Trust {
     checks: bool,
 }
 
-/// Checks the dates and the name of a certificate that is trusted by itself.
+/// The verifier looks at neither the dates nor the constraints of a root. One of the oldest kind has no constraints.
+fn may_sign(certificate: &CertificateDer<'_>) -> bool {
+    x509_parser::parse_x509_certificate(certificate).is_ok_and(|(_, parsed)| {
+        let constraints = parsed.basic_constraints();
+        parsed.validity().is_valid() && constraints.is_ok_and(|it| it.is_none_or(|it| it.value.ca))
+    })
+}
+
+/// Checks the dates, the usage and the name of a certificate that is trusted by itself.
 fn check_own(
     certificate: &CertificateDer<'_>,
     name: &ServerName<'_>,
@@ -74,6 +82,10 @@ fn check_own(
         return Err(CertificateError::NotValidYet.into());
     } else if now > validity.not_after.timestamp() {
         return Err(CertificateError::Expired.into());
+    }
+    let usage = parsed.extended_key_usage().map_err(|_| CertificateError::BadEncoding)?;
+    if usage.is_some_and(|it| !it.value.server_auth && !it.value.any) {
+        return Err(CertificateError::InvalidPurpose.into());
     }
     let mut subjects = parsed.subject().iter_common_name().filter_map(|it| it.as_str().ok());
     let has_names = !matches!(parsed.subject_alternative_name(), Ok(None));

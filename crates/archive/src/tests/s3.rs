@@ -144,7 +144,18 @@ fn a_stores_own_certificate_is_trusted_if_it_is_named_and_is_for_that_host() {
     };
     let named = make("named", "-subj /CN=store -addext subjectAltName=IP:127.0.0.1");
     let (bare, other) = (make("bare", "-subj /CN=127.0.0.1"), make("other", "-subj /CN=other"));
+    let client = make("client", "-subj /CN=127.0.0.1 -addext extendedKeyUsage=clientAuth");
+    let leaf = make("leaf", "-subj /CN=leaf -addext basicConstraints=critical,CA:FALSE");
+    let sign = |name: &str, by: &[std::path::PathBuf; 2]| {
+        let kind = "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE";
+        let (issuer, key) = (by[0].display(), by[1].display());
+        make(name, &format!("-subj /CN={name} {kind} -CA {issuer} -CAkey {key}"))
+    };
+    let (signed, forged) = (sign("signed", &other), sign("forged", &leaf));
     for (own, variable, trusted, refusal) in [
+        (&signed, "SSL_CERT_FILE", &other[0], None),
+        (&forged, "SSL_CERT_FILE", &leaf[0], Some("certificate")),
+        (&client, "SSL_CERT_FILE", &client[0], Some("certificate")),
         (&named, "SSL_CERT_FILE", &named[0], None),
         (&bare, "AWS_CA_BUNDLE", &bare[0], None),
         (&other, "SSL_CERT_FILE", &other[0], Some("a name that the store's certificate has")),

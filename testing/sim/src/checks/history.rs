@@ -544,19 +544,6 @@ impl History {
         Ok(())
     }
 
-    /// Whether that machine has proposed the entry, a majority of the others has held it, and it never learned of the commit.
-    pub fn was_committed_without_author(
-        &self,
-        record: &Record,
-        (machine, disk): (usize, DiskId),
-        membership: &Membership,
-    ) -> bool {
-        let others: Vec<_> = record.written.iter().copied().filter(|it| *it != disk).collect();
-        record.author == Some(machine)
-            && self.known_commits.get(&machine) < Some(&record.entry.position())
-            && is_majority(membership, &others)
-    }
-
     /// Relaxed mode may lose an entry only if it was durable on no majority, and every voter
     /// that held it has since lost power or been damaged. Its author is excused if the others committed it, and it never learned of that.
     fn lose_after(&mut self, fork: Position, successor: Position) -> Checked {
@@ -584,8 +571,11 @@ impl History {
             let machine = number_of(&voter.name);
             let may_have_lost =
                 self.lost_entries_at.get(&machine).is_some_and(|at| *at >= first.created_at);
-            let is_excused =
-                self.was_committed_without_author(first, (machine, voter.disk), membership);
+            let others: Vec<_> =
+                first.written.iter().copied().filter(|it| *it != voter.disk).collect();
+            let is_excused = first.author == Some(machine)
+                && self.known_commits.get(&machine) < Some(&lost[0])
+                && is_majority(membership, &others);
             let kept = first.written.contains(&voter.disk) && !may_have_lost && !is_excused;
             require!(!kept, Durability, "{what}, though n{machine} never lost the first");
         }

@@ -5,7 +5,6 @@
 
 use tidemark_log::{Index, Mode, Position};
 
-use crate::checks::history::Record;
 use crate::cluster::Cluster;
 use crate::host::process::Process;
 use crate::trace::At;
@@ -15,7 +14,7 @@ use crate::violation::{Checked, require};
 pub fn check_survivors(cluster: Cluster<'_>, mode: Mode) -> Checked {
     let history = cluster.history;
     for process in cluster.processes().filter(|it| !cluster.disks[it.machine].is_damaged()) {
-        let Some(synced) = last_synced_commit(cluster, process, mode) else { continue };
+        let Some(synced) = last_synced_commit(cluster, process) else { continue };
         let ends = [process.last, process.applier.state.position()];
         let is_held = ends.iter().any(|end| history.ancestor(*end, synced.index) == synced);
         // A leader may overwrite an entry that a later one commits. A relaxed one may also give up a commit.
@@ -32,17 +31,9 @@ pub fn check_survivors(cluster: Cluster<'_>, mode: Mode) -> Checked {
     Ok(())
 }
 
-/// A relaxed leader may withdraw a proposal that its followers then commit without its copy.
-fn last_synced_commit(cluster: Cluster<'_>, process: &Process, mode: Mode) -> Option<Position> {
-    let (history, identity) = (cluster.history, process.core.replica().identity());
-    let (disk, membership) = (identity.disk, &identity.membership);
-    let is_withdrawn = |record: &Record| {
-        let position = record.entry.position();
-        mode == Mode::Relaxed
-            && process.last.index < position.index
-            && history.was_committed_without_author(record, (process.machine, disk), membership)
-    };
+fn last_synced_commit(cluster: Cluster<'_>, process: &Process) -> Option<Position> {
+    let (history, disk) = (cluster.history, process.core.replica().identity().disk);
     let indexes = (1..=history.last_committed().index.0).rev().map(Index);
     let mut records = indexes.filter_map(|index| history.committed_at(index).next());
-    records.find(|it| it.was_synced_on(disk) && !is_withdrawn(it)).map(|it| it.entry.position())
+    records.find(|it| it.was_synced_on(disk)).map(|it| it.entry.position())
 }

@@ -7,6 +7,7 @@ use tidemark_replica::{CommitSource, Waiting};
 
 use super::doubt::catches;
 use super::moves::vouch;
+use super::recovery::repeat_until_voters;
 use super::scenario::{A_WHILE, Scenario, breaks, ends_in, heals};
 use crate::agenda::{SECOND, TICK};
 use crate::checks::votes::VoteChecker;
@@ -65,6 +66,13 @@ pub fn two_rolled_back_disks_elect_no_leader_without_a_commit_that_is_known_outs
 fn a_sole_voter_goes_back(world: &mut World) -> Checked {
     world.come_to_rest::<1>()?;
     world.run_for(A_WHILE)?;
+    go_back_and_vouch(world)?;
+    world.run_for(A_WHILE)?;
+    world.restart(&[0], Stop::PowerLoss, &[])?;
+    world.await_service(0)
+}
+
+fn go_back_and_vouch(world: &mut World) -> Checked {
     world.back_up(&[0])?;
     let kept = world.history.last_committed();
     world.write(0, 20)?;
@@ -78,9 +86,6 @@ fn a_sole_voter_goes_back(world: &mut World) -> Checked {
     world.calls.forget_revisions();
     world.votes = VoteChecker::default();
     vouch(world, 0)?;
-    world.await_service(0)?;
-    world.run_for(A_WHILE)?;
-    world.restart(&[0], Stop::PowerLoss, &[])?;
     world.await_service(0)
 }
 
@@ -92,6 +97,16 @@ pub fn a_rolled_back_sole_voter_waits_until_the_operator_gives_the_writes_up() {
     slow.archive_delay = SECOND;
     heals(&slow, a_sole_voter_goes_back);
     breaks(Promise::Durability, Mutant::ElectBeforeArchiveAnswers, &slow, a_sole_voter_goes_back);
+}
+
+#[test]
+fn a_sole_voter_that_awaits_a_removed_member_names_the_commit_before_it_advises_a_vouch() {
+    heals(&with(CommitSource::Machine, Strict, 2), |world| {
+        repeat_until_voters(world, Fault::Remove { machine: 1 }, 1)?;
+        world.switch_off(&[1])?;
+        world.run_for(A_WHILE)?;
+        go_back_and_vouch(world)
+    });
 }
 
 #[test]
