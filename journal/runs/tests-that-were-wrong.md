@@ -1155,3 +1155,7 @@ That leader had never acknowledged the entry. The check now passes over a copy w
 | `a_slow_planned_run_lifts_no_hold_of_a_forced_one` | It is gone, with its mutant | A planned run now lifts those holds on purpose. The halt that it guarded against is `AnnounceUnservedSuccessor`, and `the_claim_of_a_forced_run_that_was_killed_halts_nobody` |
 | `the_archive_decides_between_two_regions_*` | It waits until the archive has a sale | Narrower: an empty store decides nothing, and the command says so |
 | `promotion-restores` | Its standbys are forced without the archive | They would otherwise keep the sale that the case needs to be lost |
+
+## Lying disks beside a machine's record
+
+`a_server_that_acknowledges_before_it_syncs_is_caught_losing_writes` shows that the runner notices a loss. Once machines [recorded their commits](../decisions/701-commits-that-are-known-outside.md), the nodes noticed it first and waited, in 6 of 22 runs. The test now gives them no folder for that record, and demands the same.

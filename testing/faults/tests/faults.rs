@@ -93,7 +93,9 @@ fn a_run_that_changes_clusters_judges_each_and_plays_every_scenario_once() {
 fn a_server_that_acknowledges_before_it_syncs_is_caught_losing_writes() {
     if can_mount("catching an early acknowledgement") {
         let arguments = "run --runs 1 --rate 1000 --disks lying --scenario all-lose-power";
-        let output = runner(&out_dir("lying"), arguments).output().unwrap();
+        // With a folder for its record, a machine may notice the loss, and the cluster then waits.
+        let mut command = runner(&out_dir("lying"), arguments);
+        let output = command.env("XDG_STATE_HOME", "/dev/null").output().unwrap();
         assert!(!output.status.success(), "{}", text(&output));
         assert!(text(&output).contains("\"acknowledged writes stay\""), "{}", text(&output));
     }
