@@ -8,7 +8,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 
 | Cause | Bugs |
 |---|---|
-| [An old, copied or empty disk was believed](#an-old-copied-or-empty-disk-was-believed) | 73 |
+| [An old, copied or empty disk was believed](#an-old-copied-or-empty-disk-was-believed) | 74 |
 | [Damage or an error was taken for absence, or cost more than it had to](#damage-or-an-error-was-taken-for-absence-or-cost-more-than-it-had-to) | 52 |
 | [A check was too weak, or missing](#a-check-was-too-weak-or-missing) | 29 |
 | [Steps were made durable in the wrong order, or not at all](#steps-were-made-durable-in-the-wrong-order-or-not-at-all) | 34 |
@@ -35,6 +35,7 @@ The index is by main cause. It is model-labelled, from each file's title and the
 - [An old copy showed an older state after it had caught up with a deposed leader](a-deposed-leader-made-an-old-copy-serve.md)
 - [A restored leader's fork went unnoticed once it had reached another log](a-fork-went-unnoticed-once-it-had-spread.md)
 - [A founder sold a slot again from its first snapshot](a-founder-sold-again-from-its-first-snapshot.md)
+- [The first member of a grown cluster held no lease](a-grown-clusters-first-member-held-no-lease.md)
 - [A hung disk, or a failed vote log, kept its lease](a-hung-disk-kept-its-lease.md)
 - [A hung original woke with its lease, and sold again beside its adopted copy](a-hung-original-woke-with-its-lease.md)
 - [A state's volume that was mounted late hid acknowledged sales](a-late-state-volume-hid-sales.md)

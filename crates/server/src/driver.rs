@@ -58,6 +58,8 @@ pub(crate) struct Driver {
     pub recorder: Option<Recorder>,
     pub trail: TrailKeeper,
     pub commit_file: Option<CommitFile>,
+    /// Whether the log holds the lease with which it was opened.
+    pub holds_lease: bool,
     pub archive_look: ArchiveLook,
     pub readers: Readers,
     pub catch_up: CatchUp,
@@ -311,8 +313,11 @@ impl Driver {
         if let Some(recorder) = &mut self.recorder {
             recorder.tick(replica.machine_record(), now);
         }
-        if replica.is_sole_voter() && replica.identity().pending.is_empty() {
+        if !replica.needs_log_lease() {
             self.log.release_lease();
+            self.holds_lease = false;
+        } else if !std::mem::replace(&mut self.holds_lease, true) {
+            self.log.hold_lease(tidemark_replica::RUNTIME_LEASE);
         }
         if let Some(file) = &mut self.commit_file {
             file.tick(replica.commit_to_record(), now);

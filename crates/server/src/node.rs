@@ -153,6 +153,7 @@ impl Node {
             links,
             receiver: Receiver::new(driver_runtime.clone(), config.receiver_rate),
             roster,
+            holds_lease: true,
             commit_file: recollection.as_ref().and_then(Recollection::commit_file),
             archive_look: ArchiveLook::new(config, inbox.mailbox(Event::ArchiveAnswered)),
             trail: TrailKeeper::new(&config.data_dir, inbox.mailbox(Event::TrailRead)),

@@ -56,9 +56,10 @@ impl Replica {
         self.cx.membership().voters().count() > 2
     }
 
-    /// Whether the host should release the log's lease. A lapse would only make a sole voter wait for members that it has removed.
-    pub fn is_sole_voter(&self) -> bool {
-        self.cx.is_voter() && self.cx.membership().voters().count() == 1
+    /// Whether the host's log must hold its lease now. A lapse would only make a sole voter wait for members that it has removed.
+    pub fn needs_log_lease(&self) -> bool {
+        let is_sole_voter = self.cx.is_voter() && self.cx.membership().voters().count() == 1;
+        !is_sole_voter || !self.cx.identity.pending.is_empty()
     }
 
     /// Asks the log to sync now, for a host that waits to take a snapshot of the state.
