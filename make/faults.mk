@@ -59,8 +59,12 @@ ROLL := cargo test --release --workspace --locked --test e2e upgrade::rolling --
 # Rolls five nodes under load from each of those, or from PREVIOUS_BINARY, to this program, back, and on to the finish.
 rolling-upgrade-test:
 	scripts/setup test
-	set -e; programs=$${PREVIOUS_BINARY:-$$(for it in $(LAST) $(PREVIOUS); do scripts/build-commit $$it; done)}; \
-	  for previous in $$programs; do PREVIOUS_BINARY=$$previous $(ROLL); done
+ifdef PREVIOUS_BINARY
+	$(ROLL)
+else
+	last=$$(scripts/build-commit $(LAST)) && PREVIOUS_BINARY=$$last $(ROLL)
+	previous=$$(scripts/build-commit $(PREVIOUS)) && PREVIOUS_BINARY=$$previous PREVIOUS_VERSION=11 $(ROLL)
+endif
 
 # Does the same from this program to the made-up one, to show that the next release can be reached.
 next-version-test: next-version

@@ -33,7 +33,8 @@ def far_reply(rig: Rig) -> str:
         while now() < end:
             answers.append(far.etcd.call("KV/Txn", report, 30))
     end = now() + 15
-    threads = [background(keep_asking) for _ in range(2)]
+    for _ in range(2):
+        background(keep_asking)
     while now() < end:
         for name, reply in ("put", swap(near, "manifest", value)), ("report", near.etcd.call("KV/Txn", report, 10)):
             told[name, "OK" if reply else str(reply)[:70]] += 1

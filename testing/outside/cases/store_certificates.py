@@ -1,6 +1,6 @@
 """Which certificates of a store on loopback are accepted."""
 import os, socket, ssl, subprocess
-from rig import Rig, background, require, sh
+from rig import Rig, require, sh
 from cases import case
 
 
