@@ -374,6 +374,7 @@ These record measurements and test runs in the order in which they were made, th
 | [The rule for two copies](runs/attack-on-the-rule-for-two-copies.md) | Two ways to sell a slot twice, and two minor hangs. |
 | [The evidence outside the disks](runs/attack-on-the-evidence-outside-the-disks.md) | Three gaps in that protection, and three new waits or costs. |
 | [Volumes, relayed replies and a store's certificates](runs/attack-on-volumes-replies-and-certificates.md) | Four finds, of which two are fixed. |
+| [The last changes to promotions, the archive and leases](runs/attack-on-the-last-fixes-after-0.2.md) | Two regressions, and verdicts on the changed tests. |
 | [What the fixes after `5ba7ec97` cost](runs/cost-of-the-fixes-after-5ba7ec97.md) | No cost showed, but only one round of four was quiet. |
 | [The model's searches](runs/model-searches.md) | The states that each visited, and the rules that no model covers. |
 | [The log's figures, run by run](runs/the-logs-figures.md) | Every run behind the medians in the manual. |

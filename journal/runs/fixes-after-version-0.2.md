@@ -19,10 +19,16 @@ All ran real processes, on a machine that was overloaded most of the time.
 | The fix for [two copies of a disk](attack-on-the-rule-for-two-copies.md) | 4 |
 | The fixes by [evidence outside the disks](attack-on-the-evidence-outside-the-disks.md) | 6 |
 | The later fixes of [volumes, replies and certificates](attack-on-volumes-replies-and-certificates.md) | 4 |
+| [The last changes](attack-on-the-last-fixes-after-0.2.md) to promotions, the archive and leases | 2 |
 
 Every tester of a fix found something, and about a third of those finds were caused by the fix. So the latest fixes should be expected to have bugs too.
 
+Of the 106 cases that came with the bugs, 103 pass. The other three are open bugs of standbys.
+Five nodes under load roll from `5ba7ec97` and from `5eeee02e` to this program, back, and on to the finish.
+
 ## What is left
+
+**No tester has seen** the fixes of [the leftover state](../bugs/a-leftover-state-hid-a-missing-volume.md), [a store's certificates](../bugs/a-stores-certificate-could-sign-others.md), [three gaps in the evidence](../bugs/three-gaps-in-the-evidence-outside-the-disks.md) and [a grown cluster's lease](../bugs/a-grown-clusters-first-member-held-no-lease.md). Their cases fail before and pass after. Their new Rust tests have only been seen to pass.
 
 **Bugs without an expected failure.** [The known issues](../../docs/known-issues.md) mark them with "None".
 
@@ -38,9 +44,11 @@ Every tester of a fix found something, and about a third of those finds were cau
 
 **Tests**
 - The end-to-end tests have not been run five times in a row beside a busy machine. `assert_undisturbed` still fails if a node stands still for an election timeout.
+- Three runs of the whole suite found two tests that failed by chance, and both are [mended](tests-that-were-wrong.md). Others may remain.
 - The main job has not been run through a rolling upgrade.
 - `make upgrade-test` fails at its large scale with "rewrote files", since a table is replaced just after a start. It does so from this program to itself too. The cause is unconfirmed: a compaction may simply be due. The stored clusters of `5ba7ec97` pass that check.
 - The outside rig deletes the machines' recorded commits at a power cut, so few cases could see a false wait that those cause. 48 cases passed once without that.
+- [The last reader](attack-on-the-last-fixes-after-0.2.md#verdicts-on-changed-tests) found weaker points in the simulators of promotions and of the archive's healing. They are not mended.
 - `proclamations-starve-a-resign` and `the_winner_refuses_the_late_order_of_a_loser` demand less than they did.
 - The longest search of the promotions' model was stopped unfinished after 400 s. `make faults` has not been run. The archive's speed has not been measured again, and [the main job's](cost-of-the-fixes-after-5ba7ec97.md) only on a noisy host.
 - On a cluster that has just been moved (`MOVED=1`), 6 of 62 cases fail, apparently because they need a log that begins at entry 1.

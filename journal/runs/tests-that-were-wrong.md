@@ -1159,3 +1159,8 @@ That leader had never acknowledged the entry. The check now passes over a copy w
 ## Lying disks beside a machine's record
 
 `a_server_that_acknowledges_before_it_syncs_is_caught_losing_writes` shows that the runner notices a loss. Once machines [recorded their commits](../decisions/701-commits-that-are-known-outside.md), the nodes noticed it first and waited, in 6 of 22 runs. The test now gives them no folder for that record, and demands the same.
+
+## Filters in a cache of many small shards
+
+`under_one_new_key_in_a_hundred_needs_the_disk_*` failed once in CI, and then in 6 of 60 runs. The misses came in steps of 4,100, which is one piece of a filter. The test shrinks the cache to about 600 KB, so each shard had room for only a few pieces, and the pieces fall into shards at random.
+It now has five times the keys and fewer shards, with the same ratio of cache to filters and the same limit of 1%. It then passed 64 of 64 runs. No second reader has checked this, and it has not been run without the filters' priority.

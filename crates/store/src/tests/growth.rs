@@ -69,12 +69,14 @@ fn tables_grow_once_they_could_not_all_stay_open_and_only_their_ends_are_warmed(
     store.poll().unwrap();
 }
 
+/// The cache spreads the filters' pieces over its shards at random. With few pieces for each, one shard overflows by chance.
 #[test]
 fn under_one_new_key_in_a_hundred_needs_the_disk_even_after_all_old_rows_have_been_read() {
-    const KEYS: u64 = 400_000;
+    const KEYS: u64 = 2_000_000;
     let key = |number: u64| format!("k{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let dir = tempfile::tempdir().unwrap();
-    let store = open(dir.path());
+    let store =
+        Store::open(dir.path(), StoreConfig::with_memory(4 << 20), Arc::new(|_| true)).unwrap();
     let database = store.view().database().clone();
     for first in (0..KEYS).step_by(1000) {
         let mut batch = Batch::default();
